@@ -44,8 +44,8 @@ mod snapshots;
 mod spread;
 mod standing;
 mod supply;
-mod suspicion;
 mod trimming;
+mod trust;
 mod upload;
 mod welcome;
 
@@ -93,8 +93,8 @@ pub use self::snapshots::totals_to_bytes;
 use self::standing::Standing;
 use self::supply::Supplier;
 pub use self::supply::extract;
-use self::suspicion::Suspicion;
 use self::trimming::Ageing;
+use self::trust::Trust;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -173,7 +173,7 @@ pub struct Depot<L> {
     archiver: Archiver,
     /// Once a root has welcomed it without the time, how long it holds out for that.
     awaits_time_until: Option<Mono>,
-    suspicion: Suspicion,
+    trust: Trust,
     parents: Parents,
     session: Option<Session>,
     rest: rest::Rest,
@@ -248,7 +248,7 @@ impl<L: Log> Depot<L> {
             fetcher: Fetcher::default(),
             archiver: Archiver::default(),
             awaits_time_until: None,
-            suspicion: Suspicion::new(now, log.last_time()),
+            trust: Trust::new(now, config.boot as ProcessId, note.as_ref().map(|it| it.edition).unwrap_or_default()),
             parents,
             session: None,
             rest: Default::default(),

@@ -31,7 +31,7 @@ impl<L: Log> Depot<L> {
                     }
                     // What came after a message that closed the link is not heard.
                     if self.parents.has(conn) {
-                        self.hear(now, conn, message)?;
+                        self.screen(now, conn, message)?;
                     }
                 }
             }
@@ -40,7 +40,7 @@ impl<L: Log> Depot<L> {
         Ok(())
     }
 
-    fn close_faulty(&mut self, mono: Mono, conn: Conn, why: validate::Fault) {
+    pub(super) fn close_faulty(&mut self, mono: Mono, conn: Conn, why: validate::Fault) {
         tracing::error!(why, "closing the link to a hub");
         self.parents.hang_up(mono, conn, &mut self.out);
     }
@@ -50,7 +50,8 @@ impl<L: Log> Depot<L> {
         self.held_welcome.take_if(|held| Some(held.conn) != self.parents.active());
     }
 
-    fn hear(&mut self, now: Now, conn: Conn, message: HubToDepot) -> io::Result<()> {
+    /// Takes a message that has been [screened](super::trust).
+    pub(super) fn hear(&mut self, now: Now, conn: Conn, message: HubToDepot) -> io::Result<()> {
         self.wake_for(now.mono, &message);
         match message {
             HubToDepot::Welcome(welcome) => {
@@ -66,11 +67,11 @@ impl<L: Log> Depot<L> {
             }
             HubToDepot::Hurry if self.is_quiet() => {}
             HubToDepot::Hurry => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.hurry(now.mono)),
-            HubToDepot::Relayed(message) => self.hear_relayed(now, conn, message),
+            HubToDepot::Relayed(message, _) => self.hear_relayed(now, conn, message),
             HubToDepot::Ask { id, question: Question::Pending(action, chosen), .. } => {
                 self.hear_pending_order(now, (conn, id), action, chosen)
             }
-            HubToDepot::Ask { id, question, only } => {
+            HubToDepot::Ask { id, question, only, .. } => {
                 self.session.iter_mut().for_each(|s| s.drill_down.ask(id, question, only.clone()))
             }
             // Word from one hub may be older than a welcome from another.
@@ -84,7 +85,11 @@ impl<L: Log> Depot<L> {
                 }
                 self.parents.hang_up(now.mono, conn, &mut self.out);
             }
-            HubToDepot::Retired(cursor) => self.retire(now, conn, *cursor)?,
+            HubToDepot::Retired(cursor, warrant) => {
+                self.note_edition(warrant.as_deref());
+                self.retire(now, conn, *cursor)?
+            }
+            HubToDepot::Warrant(_) => {}
             HubToDepot::Call if self.parents.active() == Some(conn) => {}
             HubToDepot::Call => {
                 let config = self.digest();
@@ -146,25 +151,24 @@ impl<L: Log> Depot<L> {
     pub(super) fn on_heartbeat(&mut self, now: Now, conn: Conn, heartbeat: HubHeartbeat) {
         self.parents.on_heartbeat(now.mono, conn, heartbeat);
         self.set_clock(now, conn, heartbeat);
+        let root_time = self.root_time_by(now.mono, conn, &heartbeat);
         if let Some(session) = self.session.as_mut().filter(|session| session.conn == conn) {
             session.on_heartbeat(now.mono, heartbeat);
             self.confirmed = self.confirmed.max(heartbeat.confirmed.min(self.sealed));
             self.snapshots.forget_before(self.confirmed);
-            if let Some(offset) = heartbeat.wall_offset {
-                self.root_time = offset.at(session.hub_clock().at(now.mono));
-                self.clock.steer(now, self.root_time);
+            if let Some(time) = root_time {
+                self.root_time = time;
+                self.clock.steer(now, time);
             }
-        } else if let Some(offset) = heartbeat.wall_offset.filter(|_| self.session.is_none() && !heartbeat.no_root) {
+        } else if let Some(time) = root_time.filter(|_| self.session.is_none() && !heartbeat.no_root) {
             // A wait for a welcome counts towards the time that the root must insist, or the two would add up.
-            self.clock.steer(now, offset.at(heartbeat.clock));
+            self.clock.steer(now, time);
         }
     }
 
-    /// A heartbeat may have waited out a pause of this process, which earlier ones on its link then show.
     pub(super) fn set_clock(&mut self, now: Now, conn: Conn, heartbeat: HubHeartbeat) {
-        if let Some(offset) = heartbeat.wall_offset {
-            let known = self.parents.clock(conn).map(|(clock, _)| clock.at(now.mono));
-            self.clock.set(now, offset.at(known.map_or(heartbeat.clock, |known| known.max(heartbeat.clock))));
+        if let Some(time) = self.root_time_by(now.mono, conn, &heartbeat) {
+            self.clock.set(now, time);
         }
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::calendar::Calendar;
 use tiertrack_protocol::message::Home;
+use tiertrack_protocol::warrant::Edition;
 use tiertrack_protocol::{DepotConfig, Now};
 use tiertrack_query::{Facts, Layout, Log, LogNumbers};
 
@@ -26,6 +27,9 @@ pub struct SavedConfig {
     pub(super) numbers: LogNumbers,
     /// The hubs that it was started with may all have been retired since.
     pub(super) homes: Vec<Home>,
+    /// Of the config. One that came unsigned is older than any.
+    #[serde(default)]
+    pub(super) edition: Edition,
 }
 
 impl SavedConfig {
@@ -87,6 +91,7 @@ impl<L: Log> Depot<L> {
             calendar: self.ageing.saved,
             numbers: numbering.table.clone(),
             homes: self.parents.homes(),
+            edition: self.trust.edition,
         };
         if self.note.as_ref() != Some(&note) {
             self.write_or_keep(&note)?;
@@ -137,9 +142,9 @@ mod tests {
         };
         let mut catalog = Catalog::found(&fleet("vaccine"), &[].into()).unwrap();
         let heard = vec![(-1, Heard { version: 0, fleet: 0, sensors: 0, lineage: 0 })];
-        let (inherited, (restore_id, calendar, numbers, homes)) =
+        let (inherited, (restore_id, calendar, numbers, homes, edition)) =
             (Some(Facts { heard, ..Facts::default() }), Default::default());
-        let note = SavedConfig { config: config(&catalog), restore_id, inherited, calendar, numbers, homes };
+        let note = SavedConfig { config: config(&catalog), restore_id, inherited, calendar, numbers, homes, edition };
         let mut log = MemoryLog::new();
         for time in [T, T + 1000] {
             log.append(time, 1, &[Reading { sensor: 0, time, value: 0 }]).unwrap();

@@ -206,6 +206,11 @@ impl Parents {
         link.config.clone().filter(|config| config.digest == welcome.digest)
     }
 
+    /// The last config that a welcome has brought over this link.
+    pub fn last_config(&self, conn: Conn) -> Option<&Arc<DepotConfig>> {
+        self.links.get(&conn)?.config.as_ref()
+    }
+
     pub fn send(&mut self, mono: Mono, conn: Conn, mut message: DepotToHub, out: &mut Outbox) {
         let Some(link) = self.links.get_mut(&conn) else { return };
         let is_question = match &mut message {
@@ -223,7 +228,7 @@ impl Parents {
             | DepotToHub::Opening { .. }
             | DepotToHub::Lost { .. }
             | DepotToHub::Held { .. } => true,
-            DepotToHub::Relayed(_) | DepotToHub::Pending { .. } => false,
+            DepotToHub::Relayed(_) | DepotToHub::WantWarrant(_) | DepotToHub::Pending { .. } => false,
             DepotToHub::LoggedTo(_) | DepotToHub::Legend(_) | DepotToHub::Records(_) => false,
             DepotToHub::Fetch(_) | DepotToHub::Totals(_) | DepotToHub::MoreRecords => false,
             DepotToHub::Tell { .. }

@@ -151,10 +151,6 @@ impl Session {
         self.tuning
     }
 
-    pub fn hub_clock(&self) -> PeerClock {
-        self.hub
-    }
-
     pub fn on_heartbeat(&mut self, mono: Mono, heartbeat: HubHeartbeat) {
         self.hub.hear(heartbeat.clock, mono);
         self.owed.granted = heartbeat.may_fill;

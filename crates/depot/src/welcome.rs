@@ -37,10 +37,7 @@ impl<L: Log> Depot<L> {
         };
         // An open cut must end at the present, so a depot that cannot tell that comes again until the root can.
         let lacks_time = !self.clock.is_set() && welcome.heartbeat.wall_offset.is_none();
-        if lacks_time && self.has_open_cut()
-            || self.awaits_root_time(now.mono, &welcome)
-            || self.suspects(now, conn, &welcome, &config)
-        {
+        if lacks_time && self.has_open_cut() || self.awaits_root_time(now.mono, &welcome) {
             self.parents.hang_up(now.mono, conn, &mut self.out);
             return Ok(());
         }
@@ -50,6 +47,7 @@ impl<L: Log> Depot<L> {
             return Ok(());
         }
         let config = self.with_known_branches(config);
+        self.note_edition(welcome.warrant.as_deref());
         self.supplier.welcomed(conn);
         self.archiver.welcomed(&welcome);
         let cursor = welcome.cursor;
@@ -87,7 +85,7 @@ impl<L: Log> Depot<L> {
         Evaluator::at(&MemoryLog::new(), numbering.layout.clone(), Floor::NONE, -1)?;
         self.set_clock(now, conn, welcome.heartbeat);
         self.clock.reach(now, cursor.time);
-        self.hurry_clock_for_open_cut(now, welcome.heartbeat);
+        self.hurry_clock_for_open_cut(now, conn, welcome.heartbeat);
         self.save_note(config, numbering, welcome.restore_id)?;
         self.offer_any_branches(now.mono);
         self.held_welcome = Some(HeldWelcome { conn, welcome, rebases: 0 });
@@ -95,10 +93,10 @@ impl<L: Log> Depot<L> {
     }
 
     /// An open cut must not be ended in the past. A clock that is behind the root's would follow that in seconds anyway.
-    fn hurry_clock_for_open_cut(&mut self, now: Now, heartbeat: HubHeartbeat) {
+    fn hurry_clock_for_open_cut(&mut self, now: Now, conn: Conn, heartbeat: HubHeartbeat) {
         let own = self.clock.at(now);
-        if let Some(offset) = heartbeat.wall_offset.filter(|_| self.has_open_cut()) {
-            let time = offset.at(heartbeat.clock).clamp(own, own + LONGEST_LEAP);
+        if let Some(time) = self.root_time_by(now.mono, conn, &heartbeat).filter(|_| self.has_open_cut()) {
+            let time = time.clamp(own, own + LONGEST_LEAP);
             self.was_slow_at_cut |= time > own + CLOCKS_AGREE;
             self.clock.reach(now, time);
         }

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use tiertrack_protocol::warrant::Mandate;
 use tiertrack_query::{DepotId, Feed, Fold, Key, Measure, Predicate, Span, Time};
 
 use super::cohort::member::Member;
@@ -72,7 +73,7 @@ impl Hub {
     pub(super) fn open_inquiry(
         &mut self,
         id: u64,
-        question: Question,
+        (question, mandate): (Question, Option<Mandate>),
         depots: Vec<DepotId>,
         (sensor, may_have_moved): (Option<String>, bool),
         share: Share,
@@ -119,7 +120,7 @@ impl Hub {
         inquiry.responses.truncated = extremes.len() > LEADING_DEPOTS;
         for (depot, conn) in asked.into_iter().chain(extremes.into_iter().take(LEADING_DEPOTS).map(|it| it.1)) {
             inquiry.awaited.insert(depot);
-            self.send(conn, &HubToDepot::Ask { id, question, only: share.only.clone() });
+            self.send(conn, &HubToDepot::Ask { id, question, only: share.only.clone(), mandate: mandate.clone() });
         }
         self.inquiries.push(inquiry);
     }

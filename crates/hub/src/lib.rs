@@ -137,6 +137,7 @@ pub struct Hub {
     arriving_until: Mono,
     accounts: BTreeMap<DepotId, Account>,
     announcer: Announcer,
+    wanted_warrants: depots::warrants::WantedWarrants,
     heavy_frames: Option<HeavyFrames>,
     rivals: Rivals,
     arrivals: Arrivals,
@@ -194,6 +195,7 @@ impl Hub {
             arriving_until: clock,
             accounts: BTreeMap::new(),
             announcer: Announcer::default(),
+            wanted_warrants: Default::default(),
             heavy_frames: None,
             rivals: Rivals::default(),
             arrivals: Arrivals::default(),
@@ -343,6 +345,7 @@ impl Hub {
         self.look_for_copies();
         self.send_history();
         self.send_held();
+        let warrants_at = self.ask_for_warrants();
         let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
         self.take_back_past_moves();
         self.stage_backlog();
@@ -364,7 +367,7 @@ impl Hub {
         }
         let deadlines =
             [announce_at, adopt_at, close_at, report_at, watch_at, self.heartbeat(reviewed), self.store_if_due()];
-        let wake_at = deadlines.into_iter().fold(dial_at.min(copy_at).min(relay_at), Mono::min);
+        let wake_at = deadlines.into_iter().fold(dial_at.min(copy_at).min(relay_at).min(warrants_at), Mono::min);
         self.late_places.due_at = Some(wake_at.max(self.clock));
         self.out.finish(wake_at.max(self.clock + Duration::from_millis(1)) - self.offset)
     }
@@ -395,7 +398,8 @@ impl Hub {
             RootToHub::FactsTaken => self.enrolment.facts_taken(),
             RootToHub::Drain(drain) => self.drain(*drain),
             RootToHub::Moves(fleet, moves) => self.store_moves(fleet, moves),
-            RootToHub::Relayed(to, message, log) => self.relay_down(to, message, log),
+            RootToHub::Relayed(delivery) => self.relay_down(*delivery),
+            RootToHub::Warrants(warrants) => self.hear_warrants(warrants),
             RootToHub::Archive(id) => self.hear_archive_id(Some(id)),
             RootToHub::Heartbeat(heartbeat) => self.hear_heartbeat(heartbeat),
             RootToHub::Sync(sync) => self.sync(conn, *sync),
@@ -415,8 +419,8 @@ impl Hub {
             }
             RootToHub::Probe => self.uplink.answer_probe(self.clock, &mut self.out),
             RootToHub::CheckStandby => self.uplink.check_standby(self.clock, &mut self.out),
-            RootToHub::Ask { id, question, depots, sensor, may_have_moved, share } => {
-                self.open_inquiry(id, question, depots, (sensor, may_have_moved), share)
+            RootToHub::Ask { id, question, depots, sensor, may_have_moved, share, mandate } => {
+                self.open_inquiry(id, (question, mandate), depots, (sensor, may_have_moved), share)
             }
             RootToHub::Grants { number, grants, urgent } => {
                 self.allowances.amend(number, grants);
@@ -553,6 +557,7 @@ impl Hub {
         if is_first {
             self.inquiries.clear();
             self.rivals.relinked();
+            self.wanted_warrants.relinked();
             self.announcer.forget(None);
             self.announcer.requests.note(self.clock);
         }

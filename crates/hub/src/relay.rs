@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use tiertrack_protocol::message::{HubToDepot, HubToRoot};
+use tiertrack_protocol::message::{Delivery, HubToDepot, HubToRoot};
 use tiertrack_protocol::relay::{Body, CoveredLog, Outcome, Parcel, Point, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{RELAY_TIMEOUT, WIRED_LOSS};
@@ -70,7 +70,7 @@ impl Hub {
         }
     }
 
-    pub(super) fn relay_down(&mut self, to: DepotId, message: Relayed, log: Option<Box<CoveredLog>>) {
+    pub(super) fn relay_down(&mut self, Delivery { to, message, log, signature }: Delivery) {
         if !message.is_reply() {
             let (clock, asked) = (self.clock, &mut self.relay.asked);
             while asked.pop_front_if(|it| clock - it.0 > RELAY_TIMEOUT).is_some() {}
@@ -82,7 +82,7 @@ impl Hub {
             .get(&to)
             .is_some_and(|it| self.clock - it.silent_from(self.tuning) < self.tuning.depot_overdue());
         if let Some(conn) = self.reporting_link(to).filter(|_| is_heard) {
-            self.send(conn, &HubToDepot::Relayed(message));
+            self.send(conn, &HubToDepot::Relayed(message, signature));
         } else if let Some(lookup) = log.and_then(|log| self.start_lookup(to, &message, &log)) {
             self.relay.lookups.push(lookup);
         } else if !message.is_reply() {
@@ -134,7 +134,7 @@ impl Hub {
             } else if message.is_reply() || clock - at < PATIENCE {
                 self.relay.waiting.push_back((at, from, message));
             } else if let Some(conn) = self.reporting_link(from) {
-                self.send(conn, &HubToDepot::Relayed(message.reply(&[])));
+                self.send(conn, &HubToDepot::Relayed(message.reply(&[]), None));
             }
         }
         if !messages.is_empty() {

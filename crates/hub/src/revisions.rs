@@ -43,9 +43,10 @@ impl Hub {
                 let (depot, Some(member)) = (revision.depot, self.members.get_mut(&revision.depot)) else { continue };
                 member.follow(&revision);
                 let has_new_sensors = matches!(revision.layout, LayoutChange::Replaced(_));
+                let warrant = revision.warrant.clone();
                 // Otherwise it lacks the config that this one amends, and fetches the whole.
                 if let Some(config) = revised(member.config(), revision, &deleted, &revoked) {
-                    self.reconfigure(depot, config);
+                    self.reconfigure(depot, config, warrant);
                     *changed.entry(depot).or_default() |= has_new_sensors;
                 }
             }

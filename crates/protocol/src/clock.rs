@@ -79,7 +79,7 @@ impl LogClock {
         let last = last_logged.unwrap_or(0);
         let start = if is_set { wall.max(last) } else { last };
         if !is_set && last_logged.is_some() {
-            tracing::warn!(wall, last, "the clock does not fit the log; taking no readings until a hub is reached");
+            tracing::warn!(wall, last, "the clock does not fit the log; taking no readings until a root is reached");
         }
         LogClock {
             offset: ClockOffset::new(start, now.mono),

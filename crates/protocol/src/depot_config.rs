@@ -5,6 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, Key, Layout, MeasureNo, Span};
 
+use crate::signing::{Hash, hash_of};
+
 /// Names a config by its content. It is the sum of its parts' digests, so that each part can change by itself.
 pub type Digest = u64;
 
@@ -61,6 +63,11 @@ impl DepotConfig {
         DepotConfig { digest, layout, tokens, revoked }
     }
 
+    /// What a [warrant](crate::warrant) names it by. The digest is too easily matched for that.
+    pub fn content_hash(&self) -> Hash {
+        content_hash(self.layout.content_hash(), &self.tokens, &self.revoked)
+    }
+
     /// A working depot always has an administrator's token, and a retired one keeps none.
     pub fn is_retired(&self) -> bool {
         self.tokens.is_empty()
@@ -74,6 +81,10 @@ impl DepotConfig {
     pub fn token(&self, hash: &TokenHash) -> Option<&Token> {
         self.tokens.iter().find(|token| token.hash == *hash)
     }
+}
+
+pub fn content_hash(layout: Hash, tokens: &[Token], revoked: &[u64]) -> Hash {
+    hash_of(&(layout, tokens, revoked))
 }
 
 pub fn digest_of_tokens(tokens: &[Token]) -> Digest {

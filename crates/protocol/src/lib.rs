@@ -45,6 +45,7 @@ pub mod time;
 pub mod timing;
 pub mod tuning;
 pub mod validate;
+pub mod warrant;
 pub mod wire;
 
 pub use archival::Archival;

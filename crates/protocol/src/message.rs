@@ -19,7 +19,9 @@ use crate::inquiry::{Question, Responses, Sample};
 use crate::pending::PendingList;
 use crate::rejections::Rejections;
 use crate::relay::{CoveredLog, Relayed};
+use crate::signing::Signature;
 use crate::time::{ClockOffset, Duration, Mono, Wall};
+use crate::warrant::{Mandate, Nonce, Warrant};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silence, Silent, Token, Tuning};
 
 /// The depots that one run of one hub speaks for, or one parked depot. Never reused.
@@ -108,6 +110,8 @@ pub enum DepotToHub {
     Totals(TotalsPart),
     /// A gap in its log has been filled, so it may have what it could not give before.
     MoreRecords,
+    /// On any link. Answered with [`HubToDepot::Warrant`], once a root has.
+    WantWarrant(Nonce),
 }
 
 /// Asks for part of what is held under the depot's own name.
@@ -190,11 +194,13 @@ pub enum HubToDepot {
         question: Question,
         /// The answer leaves out what was logged under other labels.
         only: crate::Selector,
+        /// If the question changes anything.
+        mandate: Option<Mandate>,
     },
     /// Another process has this depot's place, until its turn is over. The link is then closed.
     Copy,
     /// In place of a welcome: the root says that this depot has been retired from the fleet, and is covered up to this cursor.
-    Retired(Box<Cursor>),
+    Retired(Box<Cursor>, Option<Arc<Warrant>>),
     Archived(Archived),
     /// Follows [`HubToDepot::Retired`]: pieces will be asked for, up to the root's last cursor.
     Drain {
@@ -219,7 +225,10 @@ pub enum HubToDepot {
     },
     /// More may be within this hub's reach than when the depot last fetched from it.
     MoreCopies,
-    Relayed(Relayed),
+    /// A root has signed it, unless it is the hub's own word that it could not deliver another.
+    Relayed(Relayed, Option<Signature>),
+    /// Answers [`DepotToHub::WantWarrant`]. A heartbeat follows.
+    Warrant(Arc<Warrant>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -252,6 +261,8 @@ pub struct Welcome {
     pub release: Option<crate::CoveredRelease>,
     /// As in the [`Place`]. A first report that ends just there makes the same backlog again.
     pub staged_through: Option<Time>,
+    /// For the config and `restore_id`.
+    pub warrant: Option<Arc<Warrant>>,
 }
 
 /// The start of a backlog that the depot was sending when its last session ended.
@@ -373,6 +384,8 @@ pub enum HubToRoot {
     Relayed(Vec<(DepotId, Relayed)>),
     /// This depot keeps asking for its log, and the archive or a hub's disk keeps failing to look for it.
     Unsure(String),
+    /// For the depots with these names. Answered with [`RootToHub::Warrants`].
+    WantWarrants(BTreeMap<String, Nonce>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -541,6 +554,7 @@ pub enum RootToHub {
         /// It may have been at another depot, though this one's layout does not show that.
         may_have_moved: bool,
         share: crate::share::Share,
+        mandate: Option<Mandate>,
     },
     /// Pass [`HubToDepot::Call`] to these depots.
     Call(Vec<String>),
@@ -577,8 +591,37 @@ pub enum RootToHub {
     Signposts(Vec<(Home, Vec<String>)>),
     /// What the archive may lack of sensors' moves, up to this version of the fleet. Answered with [`HubToRoot::MovesStored`].
     Moves(Version, Box<Moves>),
-    /// For this depot. If it is a check, the hub can answer in its place.
-    Relayed(DepotId, Relayed, Option<Box<CoveredLog>>),
+    Relayed(Box<Delivery>),
+    /// There is none for a name that the root has never known.
+    Warrants(Vec<(DepotId, Option<Arc<Warrant>>)>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub to: DepotId,
+    pub message: Relayed,
+    /// If it is a check, the hub can answer from this in the depot's place.
+    pub log: Option<Box<CoveredLog>>,
+    /// `None` only until the root that sends it has signed it.
+    pub signature: Option<Signature>,
+}
+
+impl RootToHub {
+    pub fn relayed(to: DepotId, message: Relayed, log: Option<Box<CoveredLog>>) -> RootToHub {
+        RootToHub::Relayed(Delivery { to, message, log, signature: None }.into())
+    }
+
+    /// Where it has room for warrants, each after its depot.
+    pub fn warrants(&mut self) -> Vec<(DepotId, &mut Option<Arc<Warrant>>)> {
+        match self {
+            RootToHub::Places(places) => {
+                places.iter_mut().flat_map(|it| &mut it.1).map(|place| (place.depot, &mut place.warrant)).collect()
+            }
+            RootToHub::Revise(revision) => revision.members.iter_mut().map(|it| (it.depot, &mut it.warrant)).collect(),
+            RootToHub::Warrants(warrants) => warrants.iter_mut().map(|(depot, warrant)| (*depot, warrant)).collect(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 /// Asks for the exact values of a depot that is retired or absent, at its last cursor.
@@ -621,6 +664,8 @@ pub struct MemberRevision {
     pub renumbering: Option<Renumbering>,
     /// Left out if they are as they were.
     pub tokens: Option<Vec<Token>>,
+    /// For its new config.
+    pub warrant: Option<Arc<Warrant>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -699,7 +744,7 @@ pub struct Place {
     pub per_depot: Spans<MeasureNo>,
     pub home: Home,
     pub digest: Digest,
-    /// It has left the fleet, and no other field but `cursor` means anything. A name that the root never knew has no place at all.
+    /// It has left the fleet, and no other field but `cursor` and `warrant` means anything. A name that the root never knew has no place at all.
     pub retired: bool,
     /// It only brings up to date a move that is under way here.
     pub is_renewal: bool,
@@ -713,6 +758,8 @@ pub struct Place {
     pub release: Option<crate::CoveredRelease>,
     /// The time of the cursor that ends a backlog of its own, if the root has part of that.
     pub staged_through: Option<Time>,
+    /// Left out of a refusal, and of the config of a depot that stands by.
+    pub warrant: Option<Arc<Warrant>>,
 }
 
 /// What has been spent or granted in each [`Usage::PART`] of the last minute, the latest first, in 200ths of a minute's limit.

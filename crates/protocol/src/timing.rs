@@ -285,11 +285,8 @@ pub const OWNER_HOLD: Duration = STALE_AFTER;
 pub const OWNER_TURN: Duration = secs(60);
 /// A copy that is running dials again within 20 s, so one that has missed two turns has been switched off.
 pub const COPY_GONE: Duration = secs(45);
-/// How long a depot refuses a welcome that is far in the future. That is time enough to reach another hub, and short
-/// enough that a depot whose own clock is wrong is current within 30 s.
-pub const SUSPECT_LEAP_WAIT: Duration = secs(10);
-/// How long it refuses one with an older fleet. A hub has the newest config within seconds of reaching a root.
-pub const SUSPECT_LAYOUT_WAIT: Duration = secs(120);
+/// A hub asks for a fresh warrant no more often than the first for any one depot, and sends such asks no more often than the second.
+pub const WARRANT_GAPS: (Duration, Duration) = (secs(2), millis(250));
 /// A held depot is welcomed again this often, and whenever the catalog changes. Each try costs the roots about 100 bytes.
 pub const HELD_RETRY: Duration = Duration::from_millis(20_000);
 /// Restored roots wait this long for a depot that was retired after their backup. Windows must settle within 30 s of their hubs being
@@ -297,8 +294,6 @@ pub const HELD_RETRY: Duration = Duration::from_millis(20_000);
 pub const ARREARS_WAIT: Duration = Duration::from_millis(15_000);
 /// A hub that has been asked for part of the catalog's history has this long, and another is then asked. It may be waiting for credit.
 pub const HISTORY_RETRY: Duration = Duration::from_millis(10_000);
-/// A hub that was hung up on is dialled again within 20 s. After a longer gap than this, those waits start afresh.
-pub const SUSPICION_LAPSES: Duration = secs(45);
 
 // ---- Wrong clocks ----
 

@@ -51,7 +51,7 @@ pub struct Catalog {
     pub(crate) mappings: Vec<Definition>,
     /// As in a [`Layout`].
     #[serde(default)]
-    pub(crate) branches: Vec<crate::Branch>,
+    pub branches: Vec<crate::Branch>,
     #[serde(skip)]
     pub(crate) names: std::sync::OnceLock<Arc<crate::name_index::NameIndex>>,
 }

@@ -25,8 +25,14 @@ impl Layout {
         whole_digest((self.version, self.fleet), self.head_digest().0, self.measures_digest(&self.identities()))
     }
 
-    /// Of everything but the measures and the two versions. Also returns how many bytes that takes.
+    /// Of its head. Also returns how many bytes that takes.
     pub(crate) fn head_digest(&self) -> (u64, usize) {
+        let mut bytes = Vec::new();
+        (hash(&mut bytes, &self.head()), bytes.len())
+    }
+
+    /// Everything but the measures, the branches and the two versions.
+    pub(crate) fn head(&self) -> impl Serialize {
         let Layout {
             version: _,
             fleet: _,
@@ -43,11 +49,7 @@ impl Layout {
             stale_after,
             site,
         } = self;
-        let mut bytes = Vec::new();
-        (
-            hash(&mut bytes, &(mappings, sensors, lineage, monitors, stays, ended, revived, stale_after, site)),
-            bytes.len(),
-        )
+        (mappings, sensors, lineage, monitors, stays, ended, revived, stale_after, site)
     }
 
     pub(crate) fn measures_digest(&self, identities: &[Identity]) -> u64 {

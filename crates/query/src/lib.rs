@@ -12,6 +12,7 @@ mod columns;
 mod compiler;
 mod compound;
 mod condition;
+mod content_hash;
 mod cost;
 mod digest;
 mod earlier_moves;
@@ -66,6 +67,7 @@ mod unless;
 mod warnings;
 mod zone;
 
+pub use self::content_hash::{Hash, hash_of};
 pub use aggregate::*;
 pub use bounds::Within;
 pub use catalog::*;

@@ -13,6 +13,7 @@ use foldhash::fast::RandomState;
 use foldhash::{HashMap, HashMapExt};
 use indexmap::IndexSet;
 
+use crate::content_hash::{HalfHash, Hash, hash_of};
 use crate::digest::{Identity, hash_of_list, whole_digest};
 use crate::{Cell, Layout, Measure, MeasureNo, Predicate, SensorNo, Version};
 
@@ -33,6 +34,7 @@ pub struct OutlineHead {
     pub sensors_version: Version,
     pub(crate) version: Version,
     digest: u64,
+    pub(crate) hash: Hash,
     bytes: usize,
 }
 
@@ -48,6 +50,8 @@ pub(crate) struct Body {
     pub lists: Vec<SensorNo>,
     /// The different [`Identity::form`]s.
     pub forms: Vec<u64>,
+    /// For each of those, what goes into [`Layout::content_hash`].
+    pub form_hashes: Vec<HalfHash>,
     pub measures: Packed,
 }
 
@@ -147,7 +151,8 @@ impl OutlineHead {
     pub(crate) fn of(layout: &Layout) -> OutlineHead {
         let ((digest, bytes), version) = (layout.head_digest(), layout.head_version());
         let working_sensors = layout.sensors.iter().filter(|sensor| sensor.retired.is_none()).count();
-        OutlineHead { working_sensors, sensors_version: layout.sensors_version(), version, digest, bytes }
+        let hash = hash_of(&layout.head());
+        OutlineHead { working_sensors, sensors_version: layout.sensors_version(), version, digest, hash, bytes }
     }
 }
 
@@ -156,8 +161,13 @@ impl Body {
     pub fn with_room_for(&self, layout: &Layout, identities: &[Identity]) -> (Body, Vec<Places>) {
         let (lists, at) = with_lists(&self.lists, &layout.measures, identities);
         let mut forms = IndexSet::<u64, RandomState>::from_iter(self.forms.iter().copied());
-        let places =
-            at.into_iter().zip(identities).map(|(list, it)| [list, forms.insert_full(it.form).0 as u32]).collect();
+        let (mut form_hashes, hash_form) = (self.form_hashes.clone(), layout.form_hasher());
+        let places = at.into_iter().zip(identities).zip(&layout.measures).map(|((list, identity), measure)| {
+            let (form, is_new) = forms.insert_full(identity.form);
+            form_hashes.extend(is_new.then(|| hash_form(measure)));
+            [list, form as u32]
+        });
+        let places = places.collect();
         let (mut born, mut weight) = (self.born, self.weight);
         weight.0 += layout.predicates.iter().map(Predicate::most_bytes).sum::<usize>();
         for Measure { feeds, sensors, filter, .. } in &layout.measures {
@@ -168,7 +178,7 @@ impl Body {
         let (bytes, ends) =
             (Vec::with_capacity(old.bytes.len() + 12 * more), Vec::with_capacity(old.ends.len() + more));
         let (forms, measures) = (forms.into_iter().collect(), Packed { bytes, ends, cells: 0 });
-        (Body { digest: self.digest, born, weight, lists, forms, measures }, places)
+        (Body { digest: self.digest, born, weight, lists, forms, form_hashes, measures }, places)
     }
 
     pub fn identity(&self, [list, form]: Places) -> Identity {
@@ -180,6 +190,7 @@ impl Body {
         self.measures.bytes.shrink_to_fit();
         self.measures.ends.shrink_to_fit();
         self.forms.shrink_to_fit();
+        self.form_hashes.shrink_to_fit();
         self.into()
     }
 }

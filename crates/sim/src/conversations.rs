@@ -110,6 +110,7 @@ fn unsimulated() -> [Sent; 4] {
     let (id, question) = (11, Question::History { sensor: 12, from: 13, to: 14, points: 15 });
     let only = tiertrack_protocol::Selector([("customer".into(), "acme".into())].into());
     let share = tiertrack_protocol::share::Share { only, others: vec![("d1".into(), 16..17)] };
+    let mandate = Some(tiertrack_protocol::warrant::Mandate { time: 30, signature: Default::default() });
     let sample = Sample { sensor: 16, time: 17, least: 18, greatest: 19 };
     let responses = Responses { samples: vec![(20, sample)], missing: vec![21], ..Responses::default() };
     let join = Join { depot: "d1".into(), key: [1; 32], invitation: [2; 32], signature: [[3; 32], [4; 32]] };
@@ -150,6 +151,7 @@ fn unsimulated() -> [Sent; 4] {
                 sensor: Some("s1".into()),
                 may_have_moved: true,
                 share: share.clone(),
+                mandate: mandate.clone(),
             },
             RootToHub::Readdressed(vec![23], home.clone()),
             RootToHub::Signposts(vec![(home, vec!["d1".into()])]),
@@ -157,8 +159,8 @@ fn unsimulated() -> [Sent; 4] {
             RootToHub::Refused,
         ]),
         Sent::HubDown(vec![
-            HubToDepot::Ask { id, question, only: share.only },
-            HubToDepot::Retired(tiertrack_protocol::Cursor::START.into()),
+            HubToDepot::Ask { id, question, only: share.only, mandate },
+            HubToDepot::Retired(tiertrack_protocol::Cursor::START.into(), None),
         ]),
         Sent::Depot(vec![DepotToHub::Tell { id, samples: vec![sample], truncated: true }, DepotToHub::LoggedTo(27)]),
     ]

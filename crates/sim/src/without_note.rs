@@ -7,7 +7,9 @@
 use anyhow::{Result, ensure};
 use tiertrack_depot::{Config, Depot};
 use tiertrack_protocol::message::{DepotReport, DepotToHub, HubHeartbeat, HubToDepot, Welcome};
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::time::Duration;
+use tiertrack_protocol::warrant::{Edition, Terms};
 use tiertrack_protocol::wire::{Decoder, Encoder};
 use tiertrack_protocol::{Cursor, Effect, Event, Now};
 use tiertrack_query::{Log, Millis, Time};
@@ -76,7 +78,8 @@ fn answers(
         Config { hubs, boot: 1, retention: Millis::MAX / 2, longest_for: 0, look_back: Default::default() },
         disk,
         now,
-    )?;
+    )?
+    .with_notary(PretendKey::depot(&like.notary().name()));
     let heartbeat =
         HubHeartbeat { clock: now.mono, wall_offset: Some(now.wall_offset()), confirmed: -1, ..Default::default() };
     let (digest, restore_id) = (config.digest, like.restore_id());
@@ -89,7 +92,7 @@ fn answers(
         heartbeat,
         ..Welcome::default()
     };
-    let welcome = Encoder::default().encode(&HubToDepot::Welcome(welcome.into()));
+    let welcome = Encoder::default().encode(&warranted(&depot, welcome));
 
     let (mut decoder, mut answers) = (Decoder::default(), Vec::new());
     let ticks = (0..FIRST_REPORT_WITHIN / 500).map(|_| Event::Tick);
@@ -105,6 +108,22 @@ fn answers(
     }
     answers.truncate(2);
     Ok(answers)
+}
+
+/// A welcome that has a config, for a depot whose boot is 1. The roots vouch for it as their latest, but for those of later sessions.
+pub fn warranted(depot: &Depot<Disk>, welcome: Welcome) -> HubToDepot {
+    let config = welcome.config.as_ref().expect("it has a config");
+    let terms = Terms {
+        config: Some(config.content_hash()),
+        branches: config.layout.branches.clone(),
+        restore_id: welcome.restore_id,
+        edition: Edition { changes: u64::MAX / 2 + u64::from(welcome.session), time: Time::MAX },
+        covered_to: welcome.cursor.time,
+        nonce: Some(1),
+        ..Terms::default()
+    };
+    let warrant = Some(terms.sign_for(&depot.notary().name(), &PretendKey::root()).into());
+    HubToDepot::Welcome(Welcome { warrant, ..welcome }.into())
 }
 
 fn reported_to(answers: &[DepotToHub]) -> Option<Time> {

@@ -73,6 +73,8 @@ pub(crate) struct Member {
     silent: Silent,
     /// From the place that it came by.
     pub staged_through: Option<Time>,
+    /// For its config.
+    pub warrant: Option<Arc<tiertrack_protocol::warrant::Warrant>>,
     /// As in its place.
     pub release: Option<tiertrack_protocol::CoveredRelease>,
     pub boot_ends: Vec<Mark>,
@@ -124,6 +126,7 @@ impl Member {
             intervals: place.per_depot.into_iter().collect(),
             silent: Silent::default(),
             staged_through: place.staged_through,
+            warrant: place.warrant,
             release: place.release,
             boot_ends: place.boot_ends,
             batches: VecDeque::new(),

@@ -75,6 +75,7 @@ impl Hub {
                 self.hear_need(conn, need, stage == Stage::Welcomed);
             }
             (DepotToHub::LoggedTo(time), _) => link.retired.iter_mut().for_each(|retired| retired.1 = Some(time)),
+            (DepotToHub::WantWarrant(nonce), _) => self.wanted_warrants.note(conn, nonce),
             (DepotToHub::Alive, _) => member.into_iter().for_each(|member| member.hear(clock)),
             (DepotToHub::Opening { session, values, silent }, Stage::Welcomed) if session == link.session() => {
                 self.hear_opening(conn, values, silent)?
@@ -161,6 +162,7 @@ fn wants_heartbeat(message: &DepotToHub) -> bool {
                 | DepotToHub::ForArchive(_)
                 | DepotToHub::Legend(_)
                 | DepotToHub::Echo(_)
+                | DepotToHub::WantWarrant(_)
                 | DepotToHub::Fetch(_)
                 | DepotToHub::Totals(_)
         ),

@@ -21,6 +21,7 @@ pub mod review;
 pub mod rivals;
 mod session;
 mod stagger;
+pub mod warrants;
 mod welcomes;
 pub(crate) mod withdrawals;
 

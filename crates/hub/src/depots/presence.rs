@@ -174,7 +174,7 @@ impl Hub {
     /// Takes the root's word on a depot.
     pub(crate) fn place(&mut self, name: &str, place: Option<Place>) {
         let retired = place.as_ref().filter(|place| place.retired).map(|place| (place.depot, None));
-        let last_cursor = retired.and(place.as_ref()).map(|place| place.cursor);
+        let farewell = retired.and(place.as_ref()).map(|it| HubToDepot::Retired(it.cursor.into(), it.warrant.clone()));
         let Some(mut place) = place.filter(|place| !place.retired) else {
             tracing::warn!(depot = name, "this depot is not in the fleet");
             // The root has kept nothing, so the depot's next link is news even if it looks like this one.
@@ -183,14 +183,17 @@ impl Hub {
                 let link = self.links.get_mut(&conn).expect("it was there a moment ago");
                 link.session.disown();
                 link.retired = retired;
-                if let Some(cursor) = last_cursor {
-                    self.send(conn, &HubToDepot::Retired(cursor.into()));
+                if let Some(farewell) = &farewell {
+                    self.send(conn, farewell);
                 }
             }
             return;
         };
         let Some((process, verdict)) = place.verdict else {
-            return place.config.into_iter().for_each(|config| self.hear_config(name, place.depot, config));
+            return place
+                .config
+                .into_iter()
+                .for_each(|config| self.hear_config(name, place.depot, config, place.warrant.take()));
         };
         let has_spoken = |link: &DepotLink| link.stage() != Stage::New;
         let conn = self.conns_named(name, |link| has_spoken(link) && link.hello.process == process).pop();
@@ -227,6 +230,9 @@ impl Hub {
         match self.members.get_mut(&place.depot) {
             Some(member) if member.is_adopted() => {
                 member.admit(process);
+                if member.config().digest == place.digest {
+                    member.warrant = place.warrant;
+                }
                 self.announcer.forget(Some(name));
                 return self.hang_up(self.conns_named(name, |link| has_spoken(link) && link.hello.process != process));
             }

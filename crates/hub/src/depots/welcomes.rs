@@ -9,6 +9,7 @@ use tiertrack_protocol::Silent;
 use tiertrack_protocol::message::{HubToDepot, Welcome};
 use tiertrack_protocol::timing::{ANSWER, BURST_WAIT, GATHER};
 use tiertrack_protocol::validate::Fault;
+use tiertrack_protocol::warrant::Warrant;
 use tiertrack_protocol::{Conn, DepotConfig};
 use tiertrack_query::DepotId;
 use tiertrack_query::{MeasureNo, Spans};
@@ -55,6 +56,7 @@ impl Hub {
         let boot_ends = tiertrack_protocol::boot_ends::before(cursor, ends.into_iter().flatten().copied());
         let staged_through = member.map(|it| it.staged_through).or(link.session.place().map(|it| it.staged_through));
         let staged_through = staged_through.flatten().filter(|&time| time > cursor.time);
+        let warrant = member.map(|it| &it.warrant).or(link.session.place().map(|it| &it.warrant)).cloned().flatten();
         let config = link.config.clone().expect("a member and a place each come with a config");
         let (digest, config) = (config.digest, Some(config).filter(|config| has != Some(config.digest)));
         let (session, tuning, restore_id) = (link.session(), self.tuning, self.restore_id);
@@ -77,6 +79,7 @@ impl Hub {
             staged_through,
             has_untold_reset,
             boot_ends,
+            warrant,
             release: release.filter(|it| it.version > cursor.released),
         };
         self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
@@ -128,10 +131,16 @@ impl Hub {
     }
 
     /// Takes a config that a member lacked, or one to keep in case a depot that stands by here has to come.
-    pub(super) fn hear_config(&mut self, name: &str, depot: DepotId, config: Arc<DepotConfig>) {
+    pub(super) fn hear_config(
+        &mut self,
+        name: &str,
+        depot: DepotId,
+        config: Arc<DepotConfig>,
+        warrant: Option<Arc<Warrant>>,
+    ) {
         if self.members.contains_key(&depot) {
             self.take_up_revisions();
-            return self.reconfigure(depot, config);
+            return self.reconfigure(depot, config, warrant);
         }
         for conn in self.conns_named(name, |link| link.stage() == Stage::Idle) {
             self.links.modify(conn, |link| link.config = Some(config.clone()));
@@ -140,9 +149,10 @@ impl Hub {
     }
 
     /// Takes a member's new config. The depot is then welcomed again, under it.
-    pub(crate) fn reconfigure(&mut self, depot: DepotId, config: Arc<DepotConfig>) {
+    pub(crate) fn reconfigure(&mut self, depot: DepotId, config: Arc<DepotConfig>, warrant: Option<Arc<Warrant>>) {
         if let Some(member) = self.members.get_mut(&depot).filter(|member| member.is_adopted()) {
             member.reconfigure(config);
+            member.warrant = warrant;
             self.invite(depot);
         }
     }

@@ -7,13 +7,10 @@ mod pretend;
 
 use std::sync::Arc;
 
-use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
+pub use tiertrack_query::{Hash, hash_of};
 
 pub use self::pretend::PretendKey;
-
-/// A SHA-256.
-pub type Hash = [u8; 32];
 
 /// What kind of word a signature is for, so that it cannot be passed off as another. Each is declared beside its word, and is one line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,10 +57,4 @@ impl Notary for NoKey {
     fn has_signed(&self, _: Author, _: Purpose, _: &Hash, _: &Signature) -> bool {
         false
     }
-}
-
-/// Of a value's bytes in postcard.
-pub fn hash_of(value: &impl Serialize) -> Hash {
-    let bytes = postcard::to_stdvec(value).expect("what is signed can be serialised");
-    digest(&SHA256, &bytes).as_ref().try_into().expect("it has 32 bytes")
 }

@@ -1,6 +1,7 @@
 //! What a hub says to a depot. Part of a welcome is saved on the depot's disk, and so outlasts the hub.
 
-use tiertrack_query::Span;
+use tiertrack_query::{Batch, Span};
+use tiertrack_records::fetch::Answer;
 
 use super::{Fault, Horizon, LONGEST_NAME, is_time, require};
 use crate::archival::Archived;
@@ -13,7 +14,7 @@ pub fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Result<(), F
     match message {
         HubToDepot::Welcome(welcome) => check_welcome(welcome, horizon),
         HubToDepot::Heartbeat(heartbeat) => check_heartbeat(heartbeat, horizon),
-        HubToDepot::Drain { cursor, .. } | HubToDepot::Retired(cursor) => check_cursor(cursor, horizon),
+        HubToDepot::Drain { cursor, .. } | HubToDepot::Retired(cursor, _) => check_cursor(cursor, horizon),
         HubToDepot::CheckLinks(Some(home)) => check_home(home),
         HubToDepot::Archived(Archived { to, missed }) => {
             let ends = missed.iter().flat_map(|&(after, to)| [after, to]);
@@ -22,8 +23,17 @@ pub fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Result<(), F
         HubToDepot::WantRecords(Wanted { after, to, .. }) | HubToDepot::WantForArchive(Wanted { after, to, .. }) => {
             require(is_time(*after) && is_time(*to) && after <= to, "it wants the records of no range of log time")
         }
+        HubToDepot::Fetched { answer: Answer::Records(traced), .. } => {
+            let mut batches = traced.stretches.iter().flat_map(|stretch| &stretch.batches);
+            require(batches.all(|batch| could_count(batch, horizon)), "its copy has a reading from far in the future")
+        }
         _ => Ok(()),
     }
+}
+
+/// No hub would take another report from a log that had any other.
+fn could_count(batch: &Batch, Horizon(wall): Horizon) -> bool {
+    batch.counted().all(|reading| reading.time <= wall.max(batch.logged_at).saturating_add(Horizon::READINGS_AHEAD))
 }
 
 fn check_welcome(welcome: &Welcome, horizon: Horizon) -> Result<(), Fault> {

@@ -2,7 +2,7 @@
 //!
 //! A peer with a stolen key can send anything that the wire format can carry. These checks cannot tell whether it is
 //! true. They see to it that it cannot cause a panic, take unbounded memory, or outlast the key's revocation. Checks that
-//! need a node's state are made where that is, in `hub::member`, `root::report` and `depot::suspicion`, with the limits
+//! need a node's state are made where that is, in `hub::member`, `root::report` and `depot::trust`, with the limits
 //! that are set here.
 
 mod downward;

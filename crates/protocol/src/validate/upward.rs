@@ -28,6 +28,10 @@ pub fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
         HubToRoot::Fetch(depots) | HubToRoot::Gone(depots) | HubToRoot::Hears(depots) => {
             require(depots.len() <= MOST_DEPOTS && most_repeats(depots.iter()) <= 1, "it names too many depots")
         }
+        HubToRoot::WantWarrants(depots) => require(
+            depots.len() <= MOST_DEPOTS && depots.keys().all(|name| name.len() <= LONGEST_NAME),
+            "it wants too many warrants",
+        ),
         HubToRoot::Unlisted(depots) => require(depots.len() <= MOST_DEPOTS, "it names too many depots"),
         HubToRoot::Suspect(name) => require(name.len() <= LONGEST_NAME, "it suspects a name that is too long"),
         HubToRoot::Unsure(name) => require(name.len() <= LONGEST_NAME, "a depot's name is too long"),

@@ -17,6 +17,7 @@ use super::trend::Trend;
 use super::{Format, Message, depot_config};
 use crate::message::{HubHeartbeat, HubToDepot, LayoutChange, Revision, RootHeartbeat, RootToHub, Welcome};
 use crate::time::ClockOffset;
+use crate::warrant::{Terms, Warrant};
 use crate::{DepotConfig, Digest};
 
 #[derive(Default)]
@@ -26,6 +27,7 @@ pub struct ToDepot {
     wall_offset: Option<ClockOffset>,
     loan: u32,
     fetched: Option<Box<Extracts>>,
+    warrant: Warrant,
     config: Arc<DepotConfig>,
 }
 
@@ -83,8 +85,10 @@ impl ToDepot {
 
     fn welcome(&mut self, coder: &mut Coder, welcome: &mut Welcome) {
         let (mut config, mut heartbeat) = (welcome.config.take(), take(&mut welcome.heartbeat));
-        let mut per_depot = take(&mut welcome.per_depot);
+        let (mut per_depot, mut warrant) = (take(&mut welcome.per_depot), welcome.warrant.take());
         coder.plain(welcome);
+        code_warrant(coder, &mut self.warrant, &mut warrant);
+        welcome.warrant = warrant;
         Table::new(Sort::Direct, 0).spans(coder, Purpose::Change, &mut per_depot);
         self.heartbeat(coder, &mut heartbeat);
         depot_config::code(coder, &mut Common::default(), &mut self.config, welcome.digest, &mut config);
@@ -107,6 +111,7 @@ pub struct ToHub {
     config: Arc<DepotConfig>,
     common: Common,
     sync: LastSync,
+    warrant: Warrant,
 }
 
 impl Message for RootToHub {}
@@ -122,6 +127,17 @@ impl Format for RootToHub {
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToHub) {
+        let mut warrants = Vec::from_iter(self.warrants().into_iter().map(|(_, it)| it.take())).into_iter();
+        self.code_without_warrants(coder, model);
+        for (_, warrant) in self.warrants() {
+            *warrant = warrants.next().flatten();
+            code_warrant(coder, &mut model.warrant, warrant);
+        }
+    }
+}
+
+impl RootToHub {
+    fn code_without_warrants(&mut self, coder: &mut Coder, model: &mut ToHub) {
         let grants = RootToHub::Grants { number: 0, grants: Vec::new(), urgent: false };
         let (places, revise) = (RootToHub::Places(Vec::new()), RootToHub::Revise(Revision::default()));
         if !coder.variant([Self::blank(), grants, places, RootToHub::Sync(Box::default()), revise], self) {
@@ -198,6 +214,31 @@ impl Format for RootToHub {
             }
             _ => {}
         }
+    }
+}
+
+/// Against the `last` on this link, which most likely has the same certificate and edition.
+fn code_warrant(coder: &mut Coder, last: &mut Warrant, warrant: &mut Option<Arc<Warrant>>) {
+    if !coder.is(Field::Flag, &[context!(Field::Flag, 7, 0)], warrant.is_some()) {
+        return;
+    }
+    let warrant = Arc::make_mut(warrant.get_or_insert_default());
+    let Warrant { terms, signature } = warrant;
+    let Terms { config, branches, restore_id, edition, is_retired, covered_to, nonce, wall } = terms;
+    let on = |part: u8| context!(Field::Flag, 7, part);
+    coder.usually(on(1), &None, config);
+    coder.usually(on(2), &last.terms.branches, branches);
+    coder.usually(on(3), &last.terms.restore_id, restore_id);
+    coder.usually(on(4), &last.terms.edition, edition);
+    coder.usually(on(5), &false, is_retired);
+    coder.int(Field::Clock, &[on(6)], last.terms.covered_to.into(), covered_to);
+    coder.usually(on(7), &last.terms.nonce, nonce);
+    coder.usually(on(8), &last.terms.wall, wall);
+    coder.usually(on(9), &last.signature.serial, &mut signature.serial);
+    coder.usually(on(10), &last.signature.signer, &mut signature.signer);
+    coder.usually(on(11), &last.signature.bytes, &mut signature.bytes);
+    if coder.afford(1 + branches.len()) {
+        last.clone_from(warrant);
     }
 }
 

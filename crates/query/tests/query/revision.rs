@@ -52,6 +52,7 @@ proptest! {
                 }
                 prop_assert_eq!(&*layout, &compiled);
                 assert_outlines(outline, &compiled);
+prop_assert_eq!(outline.content_hash(&catalog), compiled.content_hash());
             }
         }
     }

@@ -6,11 +6,13 @@
 //! nothing about the messages before it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use crate::state::configs::Draft;
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{RootHeartbeat, RootToHub};
 use tiertrack_protocol::packets::ack_bytes;
+use tiertrack_protocol::signing::{NoKey, Notary};
 use tiertrack_protocol::wire::Encoder;
 use tiertrack_protocol::{Conn, Traffic};
 
@@ -26,6 +28,7 @@ pub struct Job {
     conn: Conn,
     encoder: Encoder<RootToHub>,
     messages: Vec<Draft>,
+    notary: Option<Arc<dyn Notary>>,
     bytes: Vec<u8>,
     /// How many of the bytes are grants.
     rebalance: usize,
@@ -33,7 +36,8 @@ pub struct Job {
 
 impl Job {
     pub fn run(mut self) -> Job {
-        for message in std::mem::take(&mut self.messages).into_iter().map(Draft::finish) {
+        let key = self.notary.as_deref().unwrap_or(&NoKey);
+        for message in std::mem::take(&mut self.messages).into_iter().map(|draft| draft.finish(key)) {
             let bytes = self.encoder.encode(&message);
             self.rebalance += if matches!(message, RootToHub::Grants { .. }) { bytes.len() } else { 0 };
             self.bytes.extend(bytes);
@@ -67,6 +71,7 @@ struct LinkEncoder {
 pub(crate) struct EncodeQueue {
     /// With none, everything is encoded at once.
     pub helpers: usize,
+    pub notary: Option<Arc<dyn Notary>>,
     busy: usize,
     links: BTreeMap<Conn, LinkEncoder>,
     /// The links that have their encoders, and something unsent.
@@ -119,7 +124,9 @@ impl EncodeQueue {
             && let Some((encoder, heartbeat)) = link.encoder.take().zip(link.heartbeat.take())
         {
             let messages = vec![RootToHub::Heartbeat(heartbeat).into()];
-            self.deliver(Job { conn, encoder, messages, bytes: Vec::new(), rebalance: 0 }.run());
+            self.deliver(
+                Job { conn, encoder, messages, notary: self.notary.clone(), bytes: Vec::new(), rebalance: 0 }.run(),
+            );
         }
     }
 
@@ -151,6 +158,7 @@ impl EncodeQueue {
         let is_bulky = |draft: &Draft| match &draft.message {
             RootToHub::Grants { grants, .. } => grants.len() > FEW_GRANTS,
             RootToHub::History(_, blocks) => blocks.len() > 1,
+            RootToHub::Warrants(warrants) => warrants.len() > 1,
             message => matches!(message, RootToHub::Sync(_) | RootToHub::Places(_) | RootToHub::Revise(_)),
         };
         if self.helpers == 0 || !link.unsent.iter().any(is_bulky) {
@@ -183,7 +191,7 @@ impl EncodeQueue {
         let link = self.links.get_mut(&conn)?;
         link.priority = None;
         let (encoder, messages) = (link.encoder.take()?, std::mem::take(&mut link.unsent));
-        Some(Job { conn, encoder, messages, bytes: Vec::new(), rebalance: 0 })
+        Some(Job { conn, encoder, messages, notary: self.notary.clone(), bytes: Vec::new(), rebalance: 0 })
     }
 
     fn deliver(&mut self, Job { conn, encoder, bytes, rebalance, .. }: Job) {

@@ -165,6 +165,7 @@ impl Sessions {
 
     pub fn with_notary(mut self, notary: impl Notary + 'static) -> Sessions {
         self.signer.notary = Some(Arc::new(notary));
+        self.encoder.notary.clone_from(&self.signer.notary);
         self
     }
 
@@ -702,8 +703,11 @@ impl Sessions {
             |draft: &Draft| matches!((link.supply, &draft.message), (Supply::Unknown { .. }, RootToHub::Revise(_)));
         let ready = link.waiting.iter().position(must_wait).unwrap_or(link.waiting.len());
         let history = self.signer.news(state, conn, &mut link.supply).into_iter().map(Draft::from);
-        let messages = Vec::from_iter(history.chain(link.waiting.drain(..ready)));
-        for draft in &messages {
+        let mut messages = Vec::from_iter(history.chain(link.waiting.drain(..ready)));
+        for draft in &mut messages {
+            if let Some(key) = &self.signer.notary {
+                state.endorse(&mut draft.message, self.wall_offset.and(Some(wall)), &**key);
+            }
             if let RootToHub::Sync(sync) = &draft.message {
                 link.decoder.note(sync);
             }

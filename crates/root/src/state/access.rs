@@ -47,6 +47,11 @@ impl Access {
         (self.tokens.len(), self.revoked.len() + self.revoked_tokens.len())
     }
 
+    /// Grows with each token that is made or revoked, and each certificate that is revoked.
+    pub(super) fn changes(&self) -> u64 {
+        (self.tokens.len() + 2 * self.revoked_tokens.len() + self.revoked.len()) as u64
+    }
+
     pub(super) fn add_token(&mut self, name: String, token: Token, created_at: Time) {
         self.tokens.insert(name, TokenEntry { token, created_at });
     }

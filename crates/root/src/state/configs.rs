@@ -2,14 +2,16 @@
 //!
 //! A root keeps only each layout's outline. A whole config takes about a millisecond to compile, so the state says which
 //! are wanted, and the one root that sends them compiles them as it encodes them, while commands go on being applied.
+//! It signs their [warrants](super::warrants) then too.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
 
-use tiertrack_query::{Catalog, Compiler, DepotId, Layout, Shared};
+use tiertrack_protocol::signing::Notary;
+use tiertrack_query::{Catalog, Compiler, DepotId, Layout, Outline, Shared};
 
 use crate::{State, TokenEntry};
-use tiertrack_protocol::depot_config::{digest_of_revoked, digest_of_tokens};
+use tiertrack_protocol::depot_config::{content_hash, digest_of_revoked, digest_of_tokens};
 use tiertrack_protocol::message::{LayoutChange, RootToHub};
 use tiertrack_protocol::{DepotConfig, Digest, Role, Token};
 
@@ -99,13 +101,15 @@ impl std::fmt::Debug for Compilers {
 #[derive(Clone, Debug)]
 pub(crate) struct Draft {
     pub message: RootToHub,
-    lacks: Option<Lacking>,
+    lacks: Option<Box<Lacking>>,
 }
 
 /// The depots whose configs a message lacks, and what they are made from, as it was when the message was.
 #[derive(Clone, Debug)]
 struct Lacking {
     depots: BTreeSet<DepotId>,
+    /// Of the depots that it has warrants for.
+    outlines: BTreeMap<DepotId, Arc<Outline>>,
     compilers: Arc<Compilers>,
     access: Shared<DepotAccess>,
 }
@@ -124,9 +128,17 @@ impl Draft {
         Some(Draft { message: RootToHub::Places(rest), lacks: self.lacks.clone() })
     }
 
-    pub fn finish(self) -> RootToHub {
+    pub fn finish(self, key: &dyn Notary) -> RootToHub {
         let Draft { mut message, lacks } = self;
-        let Some(Lacking { depots, compilers, access }) = lacks else { return message };
+        let Some(Lacking { depots, outlines, compilers, access }) = lacks.as_deref() else { return message };
+        let (is_fresh, catalog) = (matches!(message, RootToHub::Warrants(_)), &compilers.catalog);
+        for (depot, warrant) in message.warrants() {
+            let Some(mut terms) = warrant.take().map(|it| Arc::unwrap_or_clone(it).terms) else { continue };
+            let layout = outlines[&depot].content_hash(catalog);
+            terms.config = Some(content_hash(layout, &access.tokens(depot), &access.revoked));
+            let sent = terms.config.filter(|_| is_fresh || terms.is_retired);
+            *warrant = Some(terms.sign_for(&catalog.depots[depot as usize].name, key).with_config(sent).into());
+        }
         let config = |depot, digest| {
             let (layout, revoked) = (Arc::new(compilers.layout(depot)), access.revoked.clone());
             Some(Arc::new(DepotConfig { digest, layout, tokens: access.tokens(depot), revoked }))
@@ -161,9 +173,11 @@ impl State {
         self.index.access = DepotAccess { shut: shut.collect(), ..access }.into();
     }
 
-    /// `message`, to be sent with the present configs of these depots.
-    pub(super) fn with_configs(&self, message: RootToHub, depots: BTreeSet<DepotId>) -> Draft {
+    /// `message`, to be sent with the present configs of these depots, and with its warrants signed.
+    pub(super) fn with_configs(&self, mut message: RootToHub, depots: BTreeSet<DepotId>) -> Draft {
         let (compilers, access) = (self.index.compilers.clone(), self.index.access.clone());
-        Draft { message, lacks: (!depots.is_empty()).then_some(Lacking { depots, compilers, access }) }
+        let warranted = message.warrants().into_iter().filter(|(_, warrant)| warrant.is_some());
+        let outlines = warranted.map(|(depot, _)| (depot, self.index.outline(depot).clone())).collect();
+        Draft { message, lacks: Some(Lacking { depots, outlines, compilers, access }.into()) }
     }
 }

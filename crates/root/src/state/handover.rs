@@ -59,6 +59,7 @@ impl State {
                 boot_ends: self.depots[depot as usize].losses.boot_ends_to_tell(self.cursor(depot)),
                 release: self.forgotten_release(depot),
                 staged_through: self.staged_through(depot),
+                warrant: self.warrant(depot, Some(verdict.0.into())),
                 ..Place::default()
             };
             let refusal = || Place { verdict: Some(verdict), depot, ..Place::default() };
@@ -82,7 +83,12 @@ impl State {
             self.hubs[hub as usize].cohort().into_iter().flat_map(|id| self.cohorts[&id].members.intersection(&asked));
         for piece in members.copied().collect::<Vec<_>>().chunks(CONFIGS_AT_ONCE) {
             let place = |&depot: &DepotId| {
-                let place = Place { depot, digest: self.index.digest(depot), ..Place::default() };
+                let place = Place {
+                    depot,
+                    digest: self.index.digest(depot),
+                    warrant: self.warrant(depot, None),
+                    ..Place::default()
+                };
                 (self.catalog.depots[depot as usize].name.clone(), Some(place))
             };
             let places = RootToHub::Places(piece.iter().map(place).collect());

@@ -192,7 +192,7 @@ impl State {
                     _ => false,
                 };
                 let share = crate::read::scope::share_of(&self.catalog, only, sensor.as_deref());
-                self.tell(hub, RootToHub::Ask { id, question, depots, sensor, may_have_moved, share });
+                self.tell(hub, RootToHub::Ask { id, question, depots, sensor, may_have_moved, share, mandate: None });
             }
             LinkEvent::Silent if is_active => {
                 self.hubs[hub as usize].slow_at = Some(self.now);
@@ -271,6 +271,7 @@ impl State {
             HubToRoot::HasHistory(head) => self.hear_head(hub, head),
             HubToRoot::History(blocks) => return self.hear_history(hub, blocks),
             HubToRoot::Held(depots) => self.hear_held(hub, depots),
+            HubToRoot::WantWarrants(depots) => self.send_warrants(hub, depots),
             HubToRoot::Fetch(depots) => self.send_configs(hub, depots),
             HubToRoot::Adopt(adoptions) => self.adopt_all(cohort, adoptions),
             HubToRoot::Report(report) => self.take_report(cohort, report, cost, arrival),

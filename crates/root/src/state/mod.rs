@@ -76,6 +76,7 @@ mod throttled;
 mod timed_rules;
 pub(super) mod timeline;
 mod vetting;
+mod warrants;
 mod work;
 
 use std::collections::{BTreeMap, BTreeSet};

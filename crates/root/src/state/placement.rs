@@ -219,6 +219,7 @@ impl State {
                     let retired = known.map(|depot| Place {
                         depot,
                         retired: true,
+                        warrant: self.warrant(depot, None),
                         cursor: self.cursor(depot),
                         ..Place::default()
                     });
@@ -228,7 +229,7 @@ impl State {
         }
         if !unknown.is_empty() {
             let retired = Vec::from_iter(unknown.iter().filter_map(|(_, place)| Some(place.as_ref()?.depot)));
-            self.tell(hub, RootToHub::Places(unknown));
+            self.tell(hub, self.with_configs(RootToHub::Places(unknown), BTreeSet::new()));
             retired.into_iter().for_each(|depot| self.ask_to_drain(hub, depot));
         }
         self.placement.doubt(Vec::from_iter(changed.iter().copied().filter(|&id| self.is_displaced(id))));

@@ -17,13 +17,13 @@ impl State {
         for (from, message) in messages.into_iter().filter(|(from, it)| *from < depots && it.peer < depots) {
             if let Body::Note(note) = &message.body {
                 let outcome = (self.hub_of(from) == Some(hub)).then(|| self.take_depot_note(from, note));
-                self.tell(hub, RootToHub::Relayed(from, message.reply(outcome.as_slice()), None));
+                self.tell(hub, RootToHub::relayed(from, message.reply(outcome.as_slice()), None));
                 continue;
             }
             if let Body::Claim(_) | Body::WantClaims { .. } | Body::Claims(_) = message.body {
                 if self.hub_of(from) == Some(hub) {
                     let body = Body::Claims(self.exchange_claims(from, message.body));
-                    self.tell(hub, RootToHub::Relayed(from, Relayed { body, ..message }, None));
+                    self.tell(hub, RootToHub::relayed(from, Relayed { body, ..message }, None));
                 }
                 continue;
             }
@@ -35,10 +35,10 @@ impl State {
             }
             match may_ask.then(|| self.route(&message)).flatten() {
                 Some((next, log)) => {
-                    self.tell(next, RootToHub::Relayed(message.peer, Relayed { peer: from, ..message }, log));
+                    self.tell(next, RootToHub::relayed(message.peer, Relayed { peer: from, ..message }, log));
                 }
                 None if message.is_reply() => {}
-                None => self.tell(hub, RootToHub::Relayed(from, message.reply(&[]), None)),
+                None => self.tell(hub, RootToHub::relayed(from, message.reply(&[]), None)),
             }
         }
     }

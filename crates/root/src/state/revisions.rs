@@ -89,6 +89,7 @@ impl State {
                     layout,
                     renumbering,
                     tokens: has_new_tokens.then(|| self.index.access.tokens(depot)),
+                    warrant: self.warrant(depot, None),
                 })
             };
             let members: Vec<_> = self.cohorts[&id].members.iter().filter_map(revision_of).collect();

@@ -1,7 +1,8 @@
 //! A depot's own list of excursions, and the notes that are made on it.
 
 use tiertrack_depot::{Config, Depot, Incoming, LocalExcursion, LocalExcursions, Pace};
-use tiertrack_protocol::message::{HubHeartbeat, HubToDepot, Welcome};
+use tiertrack_protocol::message::{HubHeartbeat, Welcome};
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::wire::Encoder;
 use tiertrack_protocol::{Event, Now};
@@ -208,8 +209,9 @@ fn a_run_is_cut_at_its_rules_end_though_it_ended_under_a_hub_that_had_not_heard_
     let (new, restore_id) = (config(&world), world.sites[1].process.as_ref().unwrap().restore_id());
 
     let (hubs, look_back, start) = (vec![HOME.route()], Pace::default(), Now::from_millis(0, now(&world)));
-    let mut depot =
-        Depot::new(Config { hubs, boot: 1, retention: HOUR, longest_for: 0, look_back }, disk, start).unwrap();
+    let mut depot = Depot::new(Config { hubs, boot: 1, retention: HOUR, longest_for: 0, look_back }, disk, start)
+        .unwrap()
+        .with_notary(PretendKey::depot("d1"));
     let (mut files, mut encoder) = (Files::default(), Encoder::default());
     let mut list = LocalExcursions::open("d1", &mut files).unwrap();
     [Event::Tick, Event::Connected(1)].into_iter().for_each(|event| drop(depot.step(start, event)));
@@ -225,7 +227,8 @@ fn a_run_is_cut_at_its_rules_end_though_it_ended_under_a_hub_that_had_not_heard_
         };
         let (digest, config) = (config.digest, Some(config.clone()));
         let welcome = Welcome { session, cursor, digest, restore_id, config, heartbeat, ..Welcome::default() };
-        drop(depot.step(early, Event::Received(1, &encoder.encode(&HubToDepot::Welcome(welcome.into())))));
+        let welcome = encoder.encode(&crate::without_note::warranted(&depot, welcome));
+        drop(depot.step(early, Event::Received(1, &welcome)));
         let reading = Incoming { sensor: "s1-0", time: depot.status(early).log_time, value };
         assert!(depot.ingest(early, [Ok(reading)]).unwrap().rejected.is_empty());
         // The second welcome comes before the list is next tended.

@@ -19,9 +19,9 @@ const YEAR: Millis = 365 * DAY;
 
 pub(super) struct ToHub<F>(pub F);
 pub(super) struct ToRoot<F>(pub F);
-struct Welcomes<F>(F);
+pub(super) struct Welcomes<F>(pub F);
 pub(super) struct Follows<F>(pub F);
-struct Heartbeats<F>(F);
+pub(super) struct Heartbeats<F>(pub F);
 
 impl<F: FnMut(&DepotToHub) -> Option<DepotToHub>> Lies for Follows<F> {
     fn after_to_hub(&mut self, message: &DepotToHub) -> Option<DepotToHub> {
@@ -250,7 +250,7 @@ fn a_false_config_under_the_true_digest_is_refused() {
     recover(&mut under_attack(THIEF_HUB, Welcomes(lie))).unwrap();
 }
 
-/// With them, every honest config lacks sensors, and a new sensor has no number left.
+/// With them, every honest config would lack sensors, and a new sensor would have no number left.
 #[test]
 fn made_up_sensors_do_not_keep_a_depot_from_honest_hubs() {
     let honest = config_of_first_depot();
@@ -260,16 +260,14 @@ fn made_up_sensors_do_not_keep_a_depot_from_honest_hubs() {
         rewrite_layout(welcome, &honest, |layout| layout.sensors.extend(made_up));
     };
     let mut world = under_attack(THIEF_HUB, Welcomes(lie));
-    assert_eq!(world.sites[0].process.as_ref().unwrap().layout().unwrap().sensors.len(), usize::from(u16::MAX));
+    assert_eq!(world.sites[0].process.as_ref().unwrap().layout().unwrap().sensors.len(), 3);
     world.act(Action::AddSensor { depot: 0 }).unwrap();
     recover(&mut world).unwrap();
     assert!(world.sites[0].process.as_ref().unwrap().layout().unwrap().sensors.iter().any(|it| it.name == "s0-3"));
 }
 
-/// It cannot tell that from a restore that has lost the end of the catalog's history.
 #[test]
-#[should_panic(expected = "it is held")]
-fn known_issue_a_stolen_hub_key_that_makes_up_sensors_and_a_restore_has_a_depot_held() {
+fn a_hub_that_makes_up_sensors_and_a_restore_has_no_depot_held() {
     let honest = config_of_first_depot();
     let lie = move |welcome: &mut Welcome| {
         let made_up = Sensor { name: "false".into(), added: 1, ..Sensor::default() };
@@ -277,7 +275,7 @@ fn known_issue_a_stolen_hub_key_that_makes_up_sensors_and_a_restore_has_a_depot_
         welcome.restore_id = 7;
     };
     let mut world = under_attack(THIEF_HUB, Welcomes(lie));
-    recover(&mut world).ok();
+    recover(&mut world).unwrap();
     assert!(!world.control.state.is_held(0), "it is held");
 }
 
@@ -308,14 +306,12 @@ fn leaves_no_log_ahead(lies: impl Lies + 'static) {
 }
 
 #[test]
-#[should_panic(expected = "a log is still ahead")]
-fn known_issue_a_stolen_hub_key_moves_a_log_ahead_for_good() {
+fn a_hub_cannot_move_a_log_ahead_by_its_welcomes() {
     leaves_no_log_ahead(Welcomes(|welcome: &mut Welcome| welcome.cursor.time += DAY / 2));
 }
 
 #[test]
-#[should_panic(expected = "a log is still ahead")]
-fn known_issue_a_stolen_hub_key_moves_a_log_ahead_by_its_heartbeats() {
+fn a_hub_cannot_move_a_log_ahead_by_its_heartbeats() {
     leaves_no_log_ahead(Heartbeats(|heartbeat: &mut HubHeartbeat| {
         heartbeat.wall_offset.iter_mut().for_each(|offset| *offset += Duration::from_millis(DAY / 2));
     }));
@@ -331,24 +327,44 @@ fn known_issue_a_stolen_hub_key_moves_a_log_ahead_through_the_roots_cursor() {
     }));
 }
 
+/// Welcomes depots with this config and restore id.
+struct OnIdleLinks(Arc<DepotConfig>, u64);
+impl Lies for OnIdleLinks {
+    fn after_to_depot(&mut self, message: &HubToDepot) -> Option<HubToDepot> {
+        let &HubToDepot::Heartbeat(heartbeat @ HubHeartbeat { confirmed: -1, .. }) = message else { return None };
+        let (digest, config) = (self.0.digest, Some(self.0.clone()));
+        Some(HubToDepot::Welcome(
+            Welcome { digest, config, restore_id: self.1, heartbeat, ..Welcome::default() }.into(),
+        ))
+    }
+}
+
 #[test]
-#[should_panic(expected = "a depot of another hub has the thief's token")]
+#[should_panic(expected = "a depot has left its own hub for the thief")]
 fn known_issue_a_stolen_hub_key_draws_away_a_depot_that_stands_by_there() {
+    let mut world = network(THIEF_HUB, 1, false).unwrap();
+    world.run_for(20_000).unwrap();
+    let depot = world.sites[2].process.as_ref().unwrap();
+    let lies = OnIdleLinks(depot.config().unwrap().clone(), depot.restore_id());
+    world.forger().lies = Some(Box::new(lies));
+    world.act(Action::Reset { node: THIEF_HUB }).unwrap();
+    for _ in 0..4000 {
+        world.run_for(10).unwrap();
+        let status = world.sites[2].process.as_ref().unwrap().status(world.sites[2].clock.now(world.now));
+        assert_ne!(status.hub, Some(THIEF_HUB.name()), "a depot has left its own hub for the thief");
+    }
+}
+
+#[test]
+fn a_hub_cannot_give_a_token_to_a_depot_that_stands_by_there() {
     let mut world = network(THIEF_HUB, 1, false).unwrap();
     world.run_for(20_000).unwrap();
     let honest = world.sites[2].process.as_ref().unwrap().config().unwrap().clone();
     let token = Token::new([7; 32], Role::Admin);
     let config = Arc::new(DepotConfig::new(honest.layout.clone(), vec![token], honest.revoked.clone()));
 
-    struct OnIdleLinks(Arc<DepotConfig>);
-    impl Lies for OnIdleLinks {
-        fn after_to_depot(&mut self, message: &HubToDepot) -> Option<HubToDepot> {
-            let &HubToDepot::Heartbeat(heartbeat @ HubHeartbeat { confirmed: -1, .. }) = message else { return None };
-            let (digest, config) = (self.0.digest, Some(self.0.clone()));
-            Some(HubToDepot::Welcome(Welcome { digest, config, heartbeat, ..Welcome::default() }.into()))
-        }
-    }
-    world.forger().lies = Some(Box::new(OnIdleLinks(config)));
+    let restore_id = world.sites[2].process.as_ref().unwrap().restore_id();
+    world.forger().lies = Some(Box::new(OnIdleLinks(config, restore_id)));
     world.act(Action::Reset { node: THIEF_HUB }).unwrap();
     for _ in 0..400 {
         world.run_for(100).unwrap();

@@ -12,6 +12,8 @@ mod attacks;
 mod every_kind;
 #[cfg(test)]
 mod false_totals;
+#[cfg(test)]
+mod forged_words;
 mod forger;
 #[cfg(test)]
 mod invention;

@@ -1,6 +1,6 @@
 //! Undoes a revocation that no root made.
 //!
-//! A depot has its list of revoked certificates from a hub, unsigned, so a stolen hub could have it shun all the honest ones. So
+//! A stolen root can have a depot shun all the honest hubs, and so could a stolen hub while lists of revocations were unsigned. So
 //! when a hub that it shuns answers a dial, the depot asks a root about it, through that same hub. If the hub is not revoked,
 //! the root says so with the issuer's signature, over a number that the depot has just drawn. The depot then heeds that hub
 //! for long enough to be welcomed there, and given the true list.

@@ -13,6 +13,7 @@ use tiertrack::pki::{Applicant, Identity, Issuer, Peer, Role};
 use tiertrack_depot as depot;
 use tiertrack_protocol::enrolment::Reply;
 use tiertrack_protocol::message::{Home, HubToDepot, RootToHub, Welcome};
+use tiertrack_protocol::warrant::{Edition, Terms};
 use tiertrack_protocol::wire::Encoder;
 use tiertrack_protocol::{DepotConfig, Route, Token};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -134,6 +135,7 @@ fn a_hub_that_has_restarted_still_heeds_no_revoked_root() {
     assert_eq!(tempt(call_from(&mut port, "h1"), &Encoder::default().encode(&RootToHub::Refused)), [0; 0]);
 }
 
+/// The thief has a root's key too, or the depot would take no list from him.
 #[test]
 fn a_depot_that_a_stolen_hub_has_told_to_shun_the_honest_ones_finds_its_way_back() {
     let mut network = Network::start();
@@ -157,7 +159,16 @@ fn a_depot_that_a_stolen_hub_has_told_to_shun_the_honest_ones_finds_its_way_back
 
     let config = Arc::new(DepotConfig::new(own.layout.clone(), own.tokens.clone(), serials.into()));
     let (digest, home) = (config.digest, Home { name: "h1".into(), address: None });
-    let welcome = Welcome { digest, config: Some(config), home, ..Default::default() };
+    let edition = Edition { changes: 1000, time: now() };
+    let terms = Terms {
+        config: Some(config.content_hash()),
+        branches: own.layout.branches.clone(),
+        edition,
+        ..Terms::default()
+    };
+    let warrant =
+        Some(terms.sign_for("d1", &Identity::load(&network.node("r1").tls, Role::Root, "r1").unwrap()).into());
+    let welcome = Welcome { digest, config: Some(config), home, warrant, ..Default::default() };
     tempt(call_from(&mut port, "d1"), &Encoder::default().encode(&HubToDepot::Welcome(welcome.into())));
     drop(port);
     network.restart("h2");

@@ -1,0 +1,59 @@
+//! What the roots vouch for to depots. See [`tiertrack_protocol::warrant`].
+//!
+//! The state only says what is to be signed. The one root that sends a message signs it, with its own key.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tiertrack_protocol::inquiry::Question;
+use tiertrack_protocol::message::RootToHub;
+use tiertrack_protocol::signing::Notary;
+use tiertrack_protocol::warrant::{Edition, Mandate, Nonce, Terms, Warrant, Word};
+use tiertrack_query::{DepotId, HubId, Time};
+
+use super::State;
+
+impl State {
+    /// Its message must go through [`State::with_configs`], which has its config named and the whole signed.
+    pub(super) fn warrant(&self, depot: DepotId, nonce: Option<Nonce>) -> Option<Arc<Warrant>> {
+        let changes = u64::from(self.catalog.version) + self.access.changes();
+        let terms = Terms {
+            branches: self.catalog.branches.clone(),
+            restore_id: self.restore_id,
+            edition: Edition { changes, time: self.recorded_time().unwrap_or(0) },
+            is_retired: self.catalog.depots.get(depot as usize)?.retired_at.is_some(),
+            covered_to: self.cursor(depot).time,
+            nonce,
+            ..Terms::default()
+        };
+        Some(Warrant { terms, ..Warrant::default() }.into())
+    }
+
+    /// The question has come through the log, so no change from before it was asked is missing from the answer.
+    pub(super) fn send_warrants(&mut self, hub: HubId, wanted: BTreeMap<String, Nonce>) {
+        let known = wanted.into_iter().filter_map(|(name, nonce)| Some((*self.index.depots.get(&name)?, nonce)));
+        let warrants = known.map(|(depot, nonce)| (depot, self.warrant(depot, Some(nonce)))).collect();
+        self.tell(hub, self.with_configs(RootToHub::Warrants(warrants), BTreeSet::new()));
+    }
+
+    /// Dates and signs a message as it leaves, when the network's time is `wall`. Warrants are signed later, by whoever encodes them.
+    pub(crate) fn endorse(&self, message: &mut RootToHub, wall: Option<Time>, key: &dyn Notary) {
+        let name = |depot: DepotId| self.catalog.depots.get(depot as usize).map(|entry| &entry.name);
+        match message {
+            RootToHub::Warrants(warrants) => {
+                warrants.iter_mut().flat_map(|it| &mut it.1).for_each(|it| Arc::make_mut(it).terms.wall = wall);
+            }
+            RootToHub::Relayed(delivery) => {
+                delivery.signature = name(delivery.to).map(|name| Word::Relayed(&delivery.message).sign_for(name, key));
+            }
+            RootToHub::Ask { id, question: question @ Question::Pending(..), depots, mandate, .. } => {
+                *mandate = depots.first().zip(wall).and_then(|(&depot, time)| {
+                    let process = self.depots.get(depot as usize)?.ownership.holder()?;
+                    let order = Word::Order { process, id: *id, question: *question, time };
+                    Some(Mandate { time, signature: order.sign_for(name(depot)?, key) })
+                });
+            }
+            _ => {}
+        }
+    }
+}
