@@ -15,10 +15,10 @@ Only the last was built. A disk without the mark fetches that log and rebases, j
 
 **Tests.** `a_moved_reading_counts_once_though_a_restore_forgets_a_clones_release`, and `it_counts_once_though_nobody_has_the_log_that_was_released`.
 
-**What is left.** Answers do not wait for the history. A hub that has the entry asks for no depot until the roots have it too. One that lacks it, since it was away or has lost its disk, may report the original before any other hub is heard.
+**What was left,** until [restored roots came to wait for every hub](../restores-wait.md). Answers did not wait for the history. A hub that has the entry asks for no depot until the roots have it too. One that lacks it, since it was away or has lost its disk, may report the original before any other hub is heard.
 That holds for the move itself as well. To close it, every depot would have to be stale after a restore until the last hub had been heard, which breaks promise 6.
 
-That was found by reasoning, and two `known_issue_` plans in `cases/releases.rs` now show it: 14 readings count of 10, and 2 of 1. The second needs no clone, only an old depot that was cut off through the move.
+That was found by reasoning, and two plans in `cases/releases.rs` showed it: 14 readings count of 10, and 2 of 1. The second needs no clone, only an old depot that was cut off through the move.
 
 ## A repair that was tried, and left out
 
@@ -47,10 +47,3 @@ It was left out for three reasons.
   Nothing takes back a covered reading. In the other two orders the new depot is not yet covered, so a repair could reach those.
 
 One guess was wrong: that a rebase with more readings than may be pending would never end. The fourth row shows that it does.
-
-**Next steps.**
-
-1. For a late move, keep the raised time in the roots' record of the depot, and send it in places and welcomes, as a forgotten release is. That changes the wire and the stored state.
-   Carry it through later moves, and let a reading that turns pending keep its number.
-2. For a late release, the evidence is at the new depot, whose log rests on it. Log which release each answer rested on, and have the depot name those before it reports to restored roots.
-   If they lack one, it asks again. That acts before anything is covered, and only where the history is missing. It needs a new record in the log. It was not built.

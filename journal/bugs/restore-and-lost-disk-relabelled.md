@@ -21,7 +21,7 @@ The flag could have been the welcome's restore id, against the one in the depot'
 
 **Cost.** After a restore, every depot waits a round trip on each link before it reports, or up to 8 s if the archive hangs. It takes readings meanwhile. With no restore, nobody waits any more.
 
-**Left open.** [Readings whose holders are all down](../../docs/known-issues/wrong/readings-take-the-present-labels-after-a-restore-if-they-come-back-as-strays.md) when the depot comes back. Log time only goes forward, so the one cure is to wait for them.
+**Left open at first.** Readings whose holders are all down when the depot comes back. Log time only goes forward, so the one cure is to [wait for them](../restores-wait.md).
 An image cannot tell that it is one, so every depot of a dead hub would be stale until an operator gave up on that hub. That breaks promise 6 after one fault, to mend a label after four.
 
 ## A restore that was heard of twice

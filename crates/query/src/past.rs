@@ -137,6 +137,13 @@ impl Query {
         self.filled_from(filled) <= window
     }
 
+    /// Has it begin with the first window after it was added, as every query did before release 0.4.0.
+    pub fn drop_past(&mut self) {
+        if let (Some(every), Some(added_at), Some(_)) = (self.rule.every, self.added_at, self.live_from.take()) {
+            self.since = Some(every.end_of(added_at));
+        }
+    }
+
     /// The first window whose readings are news, so that an alarm may be raised for it alone.
     pub fn news_from(&self) -> Option<Time> {
         let open_when_added = self.rule.every.zip(self.added_at).map(|(every, time)| every.start_of(time));

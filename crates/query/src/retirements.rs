@@ -61,6 +61,15 @@ impl Catalog {
         known < fleet && entry.sensors.iter().any(|it| it.is_retired_by(fleet) && !it.is_retired_by(known))
     }
 
+    /// The first version whose queries leave out a sensor that a depot had under this fleet. Only a restore takes a cursor back to such a fleet.
+    pub fn left_out_from(&self, depot: DepotId, fleet: Version) -> Option<Version> {
+        let entry = &self.depots[depot as usize];
+        let mut later = entry.retirements.0.iter().filter(|heard| heard.fleet > fleet && heard.newest.is_some());
+        let ends_one =
+            |heard: &&Heard| entry.sensors.iter().any(|it| it.is_working_in(fleet) && it.is_retired_by(heard.fleet));
+        later.find(ends_one).map(|heard| heard.from)
+    }
+
     /// Tells the catalog of a [`Coverage`]. Only queries and rules that are added afterwards are affected.
     pub fn note_coverage(&mut self, depot: DepotId, fleet: Version, newest: Time) {
         if self.is_news(Coverage { depot, fleet, newest }) {

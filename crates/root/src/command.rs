@@ -68,7 +68,7 @@ pub enum Command {
     },
     /// From the leader, when most roots' clocks have called for a step, or the roots had no time. See [`crate::Timekeeper`].
     SetTime(Time),
-    /// From a root's own copy of the catalog's history: the blocks that [`crate::State::lacks`].
+    /// From a root's own copy of the catalog's history: the blocks that [`crate::State::lacks`]. With none, it has no more.
     History(Vec<Block>),
     /// One of the [`Command::founding_parts`].
     FoundingPart {

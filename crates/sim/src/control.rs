@@ -236,6 +236,19 @@ impl ControlRoom {
         }
     }
 
+    /// For a plan in which the history must have no entries but its own.
+    #[cfg(test)]
+    pub fn write_no_notes(&mut self) {
+        self.shift.is_away = true;
+    }
+
+    /// An operator runs `tiertrack catalog give-up`.
+    #[cfg(test)]
+    pub fn give_up(&mut self, at: Instant, hubs: &[Node]) {
+        let change = Change::GiveUpOnHubs(hubs.iter().map(Node::to_string).collect());
+        self.propose(at, Command::Admin { who: "operator".to_owned(), time: 0, change }, None);
+    }
+
     /// Call only if it [`ControlRoom::takes_changes`].
     pub fn administer(&mut self, at: Instant, change: Command, edit: Option<Edit>) {
         self.propose(at, change, edit);
@@ -346,7 +359,10 @@ impl ControlRoom {
     /// Call while no root is running. A state that has just been founded needs no `restore_id`.
     pub fn restore(&mut self, backup: &[u8], restore_id: Option<u64>) -> Result<()> {
         (self.state, self.reader) = (State::restore(backup)?, Reader::default());
-        restore_id.into_iter().for_each(|id| self.state.branch(id));
+        if let Some(id) = restore_id {
+            self.state.branch(id);
+            self.state.await_reports();
+        }
         (self.snapshot, self.journal, self.proposed) = (self.state.snapshot(), Vec::new(), VecDeque::new());
         self.shift.restored(&self.state)
     }
@@ -392,7 +408,7 @@ impl ControlRoom {
         has_time && self.reader.can_judge(&self.state, time, &clocks)
     }
 
-    /// With no leader there would be a 503, but what the state would show must be true all the same.
+    /// With no leader, or just after a restore, there would be a 503, but what the state would show must be true all the same.
     pub fn answers(&mut self, at: Instant, from: Option<Time>) -> Result<Answers> {
         let (clocks, time) = (self.leader_clocks(at), self.time(at));
         Ok(self.reader.snapshot(&self.state, &Selection { from, ..Selection::default() }, time, &clocks)?.answers())

@@ -6,10 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use tiertrack_protocol::history::{Head, History, head_of};
-use tiertrack_query::{Catalog, DepotId, Version};
+use tiertrack_protocol::{Cursor, LogId};
+use tiertrack_query::{Catalog, DepotId, Time, Version};
 use tiertrack_root::State;
 
+use super::clock::EPOCH;
 use super::world::World;
+
+/// The coverage that was last answered, when, and of which log.
+type Answered = (Time, Time, LogId);
 
 #[derive(Default)]
 pub struct Histories {
@@ -21,6 +26,8 @@ pub struct Histories {
     kept: BTreeMap<Version, Head>,
     /// The retired depots that were reporting again, at the last command.
     in_arrears: BTreeSet<DepotId>,
+    /// By founding and depot.
+    answered: BTreeMap<(Option<Time>, u64, String), Answered>,
     /// Every copy of some change may be gone, or has been given up on.
     pub may_be_lost: bool,
 }
@@ -44,6 +51,20 @@ impl Histories {
     /// The last version that any hub has kept.
     pub fn last_kept(&self) -> Version {
         self.kept.keys().next_back().copied().unwrap_or(0)
+    }
+
+    /// A disk that was lost while its log was ahead has left a cursor that no other reaches for a while. That is a known issue, so the
+    /// coverage that an earlier process gave counts only up to when it was answered.
+    fn judge_coverage(&mut self, state: &State, now: Time) -> Result<()> {
+        for (id, depot) in (0..).zip(&state.catalog().depots).filter(|_| !state.is_catching_up()) {
+            let Cursor { time, log, .. } = state.cursor(id);
+            let before =
+                self.answered.insert((state.founded_at(), self.judged.first, depot.name.clone()), (time, now, log));
+            let before = before.map(|(to, at, was)| if was == log { to } else { to.min(at) });
+            let is_kept = before <= Some(time) || depot.retired_at.is_some();
+            ensure!(is_kept, "a restore has moved coverage back: {} from {before:?} to {time}", depot.name);
+        }
+        Ok(())
     }
 
     fn judge(&mut self, state: &State) -> Result<()> {
@@ -102,6 +123,7 @@ impl World {
             self.progress.disturb(self.now);
         }
         self.histories.in_arrears = in_arrears;
-        self.histories.judge(&self.control.state)
+        self.histories.judge(&self.control.state)?;
+        self.histories.judge_coverage(&self.control.state, EPOCH + self.now)
     }
 }

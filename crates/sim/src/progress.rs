@@ -16,7 +16,6 @@ use super::gap::Gap;
 use super::oracle::Demands;
 use super::plan::Ending;
 use super::roster::Node;
-use super::site::Site;
 use super::world::World;
 
 const PATIENCE: Millis = 30_000;
@@ -51,6 +50,8 @@ pub struct Progress {
     looking_back: u64,
     /// By depot, the one that it is held to and the one that is shown.
     stale_after: BTreeMap<usize, (StaleAfter, StaleAfter)>,
+    /// Restored roots have yet to hear a hub that has no path.
+    is_waiting_for_hub: bool,
     pub root_started_at: Instant,
     root_was_away_at: Instant,
     /// When a hub last asked for depots from another.
@@ -92,6 +93,17 @@ impl World {
                 }
             }
         }
+        self.note_wait_for_hubs();
+    }
+
+    /// "A node that lacks a fact which another node may hold waits for that node." That wait "ends within 30 s of the last awaited node
+    /// having a path".
+    fn note_wait_for_hubs(&mut self) {
+        let has_path = |hub| self.control.leader.is_some_and(|root| self.net.is_clear(hub, Node::Root(root)));
+        let is_waiting = self.control.state.awaited_hubs().any(|(hub, _)| !hub.parse().is_ok_and(has_path));
+        if std::mem::replace(&mut self.progress.is_waiting_for_hub, is_waiting) || is_waiting {
+            self.progress.interrupt(self.now, |_| true);
+        }
     }
 
     fn slow_to_look_back(&mut self) -> u64 {
@@ -125,21 +137,10 @@ impl World {
     }
 
     pub fn demands(&mut self, answers: &Answers) -> Demands {
+        self.note_wait_for_hubs();
         let may_throttle = !answers.throttled.is_empty() && self.ingress.excuses_throttling(self.now);
         if may_throttle {
             self.progress.disturb(self.now);
-        }
-        // "A depot whose fleet the roots cannot account for logs on, and is stale." A hub that is away may have the rest.
-        let is_awaited = |hub| self.progress.paths.keys().all(|path| path.1 != hub);
-        if self.oracle.is_rolling_forward() && self.oracle.roster.working_hubs().any(is_awaited) {
-            let version = self.control.state.catalog().version;
-            let has_heard_more = |site: &Site| {
-                let config = site.process.as_ref().and_then(|it| it.config());
-                let logged = site.log().tip().facts.last_heard().map(|heard| heard.version);
-                config.map(|it| it.layout.version.max(it.layout.fleet)).max(logged) > Some(version)
-            };
-            let clone_has = |depot| self.copies.get(&depot).is_some_and(|copy| has_heard_more(&copy.site));
-            self.progress.interrupt(self.now, |depot| has_heard_more(&self.sites[depot]) || clone_has(depot));
         }
         for (depot, site) in self.sites.iter_mut().enumerate() {
             let disk = site.disk();

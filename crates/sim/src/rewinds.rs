@@ -219,6 +219,9 @@ impl Rewinds {
             }
             Step::Restore(age) => {
                 let Backup { snapshot, versions } = self.backups[self.backups.len().saturating_sub(age + 1)].clone();
+                if self.has_parted_from_a_hub(&snapshot)? {
+                    return self.run_for(millis);
+                }
                 // It brings back any change that only it has.
                 self.versions.extend(versions.into_iter().skip(self.versions.len()));
                 self.restore(snapshot, true)?
@@ -241,6 +244,15 @@ impl Rewinds {
             change => self.apply(changed(self.fleet.clone(), change))?,
         }
         self.run_for(millis)
+    }
+
+    /// Whether a backup has an entry that reached no hub, and hubs have been given another in its place. Only an operator can choose
+    /// between those, and these worlds have none unless they say so.
+    fn has_parted_from_a_hub(&self, backup: &[u8]) -> Result<bool> {
+        let (state, histories) = (State::restore(backup)?, &self.world.histories);
+        let (own, mut kept) =
+            (state.history(), histories.at_hubs.values().filter(|it| it.head().first == self.founding));
+        Ok(!histories.may_be_lost && kept.any(|other| !own.has(other.head()) && !other.has(own.head())))
     }
 
     fn is_first_founding(&self) -> bool {

@@ -124,7 +124,10 @@ pub fn state_of_folder(
     replay.state.note_earlier_moves(&replay.newest);
     replay.state.begin_history();
     match restore_id {
-        Some(restore_id) if replay.state.is_founded() => replay.state.branch(restore_id),
+        Some(restore_id) if replay.state.is_founded() => {
+            replay.state.branch(restore_id);
+            replay.state.note_upgrade();
+        }
         Some(_) => {}
         None => replay.await_depots()?,
     }

@@ -6,8 +6,7 @@ use tiertrack_root::{Command, State};
 const ADDED_AT: i64 = 1_800_000_000_000;
 
 #[test]
-#[should_panic(expected = "it covers time from before it was added")]
-fn known_issue_an_upgrade_from_0_3_moves_a_sliding_querys_since() {
+fn an_upgrade_from_0_3_keeps_a_sliding_querys_since() {
     let hubs = vec![FleetHub { name: "h".into(), address: None }];
     let depots = vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: vec![] }];
     let catalog = Catalog::found(&Fleet { hubs, depots, ..Fleet::default() }, &[].into()).unwrap().into();
@@ -19,5 +18,5 @@ fn known_issue_an_upgrade_from_0_3_moves_a_sliding_querys_since() {
     let entry = postcard::to_stdvec(&(commands, vec![(admin, "operator", ADDED_AT, put_query, "peak", text)])).unwrap();
     let state = super::state_of_folder(12, Some(&founded.snapshot()), &[entry], None).unwrap();
     let since = state.catalog().queries.values().next().unwrap().since.unwrap();
-    assert!(since >= ADDED_AT, "it covers time from before it was added: {} ms", ADDED_AT - since);
+    assert_eq!(since, ADDED_AT + 10_000);
 }

@@ -40,7 +40,10 @@ pub fn replay(snapshot: Option<&[u8]>, entries: &[Vec<u8>], restore_id: Option<u
     let unreached = unreached(&made, claims);
     match restore_id {
         _ if unreached.is_empty() => {}
-        Some(restore_id) => made.branch(restore_id),
+        Some(restore_id) => {
+            made.branch(restore_id);
+            made.note_upgrade();
+        }
         None => made.await_depots(unreached),
     }
     Ok(made)

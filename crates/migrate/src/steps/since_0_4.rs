@@ -1,5 +1,5 @@
 //! What has changed since release 0.4.0.
 
-use super::Steps;
+use super::{Step, Steps};
 
-pub const STEPS: Steps = &[];
+pub const STEPS: Steps = &[("Depot", Step::Drop(&["is_unheard"]))];

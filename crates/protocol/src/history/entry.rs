@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    Catalog, Coverage, DepotId, FleetDiff, FleetEdit, Millis, Problems, QueryText, RuleText, Time, Version,
+    Catalog, Coverage, DepotId, FleetDiff, FleetEdit, Millis, Problems, QueryText, RuleId, RuleText, SensorNo, Time,
+    Version,
 };
 
 use crate::maintenance::Maintenance;
@@ -79,6 +80,27 @@ pub enum Act {
         release: CoveredRelease,
     },
     Maintenance(Maintenance),
+    /// A note that was made at the roots.
+    Acknowledged {
+        /// The start, depot, sensor and rule of each.
+        excursions: Vec<(Time, DepotId, SensorNo, RuleId)>,
+        /// As the audit log has them.
+        titles: String,
+        note: String,
+    },
+    /// An order about a depot's pending readings, as the audit log has it.
+    Settled {
+        depot: DepotId,
+        what: String,
+        /// They were given up with no word from the depot.
+        is_written_off: bool,
+    },
+    /// The time of the cursor that first had a fleet which retired some of a depot's sensors. Their runs were cut there.
+    FleetShown {
+        depot: DepotId,
+        fleet: Version,
+        at: Time,
+    },
 }
 
 /// A network as it was founded, or as it was migrated.
@@ -119,6 +141,11 @@ impl Revocations {
 }
 
 impl Act {
+    /// Whether nothing that hubs and depots are told rests on it.
+    pub fn can_wait(&self) -> bool {
+        matches!(self, Act::Acknowledged { .. } | Act::FleetShown { .. })
+    }
+
     pub fn revocations(&self) -> Revocations {
         let none = Revocations::default();
         match self {

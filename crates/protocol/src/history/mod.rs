@@ -1,4 +1,4 @@
-//! The catalog's history: every change of fleet, query, rule, token or revocation, in order. `docs/formats/history.md` has the bytes.
+//! The catalog's history: every change of fleet, query, rule, token or revocation, and every note, in order. `docs/formats/history.md` has the bytes.
 //!
 //! Each [`Entry`] is deflated and cut into [`Block`]s, and each block has the hash of the one before. So a hub keeps, sends and compares
 //! a history without reading it, and a fleet of any size travels in parts that can each be checked as they come.

@@ -11,6 +11,7 @@ use tiertrack_protocol::message::RootToHub;
 use tiertrack_protocol::packets::ack_bytes;
 use tiertrack_protocol::signing::{Author, Hash, Notary, Signature};
 use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::ROOT_TO_HUB_HEARTBEAT;
 
 use crate::State;
 
@@ -20,6 +21,10 @@ const SENT_AT_ONCE: usize = 256;
 const MOST_UNSENT: usize = 16 * SENT_AT_ONCE;
 /// So many blocks, so often, from each root. Acknowledging them takes 2.4 kB/s at most.
 const TRICKLE: (usize, Duration) = (32, Duration::from_secs(1));
+/// Of the blocks that can wait, in one packet to a hub. Each goes with a signature of about this size.
+const UNHURRIED_BYTES: usize = 2000;
+const SIGNATURE_BYTES: usize = 100;
+const HURRIED_AT_ONCE: i64 = 5;
 /// The seconds of the traffic limit that hubs may spend on acknowledging the first entry all at once.
 const MOST_SECONDS: u64 = 15;
 
@@ -43,6 +48,8 @@ pub(super) struct Signer {
     /// The link whose turn it is in the trickle, and when the last turn was.
     turn: Option<Conn>,
     turned_at: Option<Mono>,
+    /// When the packets that were sent for notes alone will have been made up for.
+    repaid_at: Option<Mono>,
 }
 
 impl Signer {
@@ -57,6 +64,14 @@ impl Signer {
         self.turn
     }
 
+    /// Whether blocks that could wait for the next heartbeat are to go now. A few may at once, and then one for each heartbeat.
+    pub fn may_hurry(&mut self, now: Mono, state: &State) -> bool {
+        let repaid_at = self.repaid_at.map_or(now, |at| at.max(now)) + ROOT_TO_HUB_HEARTBEAT;
+        let may = repaid_at - now <= HURRIED_AT_ONCE * ROOT_TO_HUB_HEARTBEAT && state.has_spare_budget();
+        self.repaid_at = may.then_some(repaid_at).or(self.repaid_at);
+        may
+    }
+
     /// The messages that bring a hub up to date, or that are its turn.
     pub fn news(&mut self, state: &State, conn: Conn, supply: &mut Supply) -> Vec<RootToHub> {
         let (Supply::After(sent), all) = (supply, state.history().whole()) else { return Vec::new() };
@@ -64,6 +79,14 @@ impl Signer {
         if !rest.is_empty() && trickles(state, *sent) {
             rest = &rest[..self.turn.take_if(|turn| *turn == conn).map_or(0, |_| TRICKLE.0.min(rest.len()))];
         }
+        // Nothing paces notes, so each packet takes only so many as add one acknowledgement.
+        let (urgent, mut room) = (state.urgent_blocks().saturating_sub(*sent).min(rest.len()), UNHURRIED_BYTES);
+        let fits = |block: &&Block| {
+            let had_room = room > 0;
+            room = room.saturating_sub(block.bytes.len() + SIGNATURE_BYTES);
+            had_room
+        };
+        rest = &rest[..urgent + rest[urgent..].iter().take_while(fits).count()];
         let message = |blocks: &[Block]| {
             let kept = std::mem::replace(sent, *sent + blocks.len());
             RootToHub::History(kept, blocks.iter().map(|block| self.sign(block)).collect())
@@ -92,7 +115,7 @@ impl Signer {
 
 /// For a hub that has so many blocks.
 fn trickles(state: &State, sent: usize) -> bool {
-    let (first, all) = (state.history().beginning().len(), state.history().whole().len());
+    let (first, all) = (state.history().beginning().len(), state.urgent_blocks());
     let acknowledgements = ack_bytes(first * BLOCK_BYTES) * state.index.working_hubs;
     let is_costly = first > 2 * TRICKLE.0 && acknowledgements > MOST_SECONDS * state.index.limit(state.tuning);
     is_costly && sent < first || all.saturating_sub(sent) > MOST_UNSENT

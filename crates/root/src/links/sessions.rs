@@ -386,7 +386,8 @@ impl Sessions {
         due.extend(self.signer.take_turn(now.mono, state, self.links.iter().map(|(&conn, it)| (conn, it.supply))));
         // A change that touches none of a hub's depots brings it no revision.
         let blocks = state.history().whole().len();
-        if std::mem::replace(&mut self.blocks, blocks) != blocks {
+        let known = std::mem::replace(&mut self.blocks, blocks);
+        if known != blocks && (known < state.urgent_blocks() || self.signer.may_hurry(now.mono, state)) {
             for link in self.links.values_mut().filter(|link| matches!(link.supply, Supply::After(_))) {
                 link.heartbeat_due_at = link.heartbeat_due_at.min(link.heartbeat_sent_at + REVISE_EVERY);
             }

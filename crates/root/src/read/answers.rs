@@ -158,6 +158,11 @@ impl ReadSnapshot {
         entry.retired_at.is_none() && entry.sensors.iter().any(|it| it.retired.is_none() && outgoing.contains(&it.name))
     }
 
+    /// Whether a query leaves out sensors that are in `latest` at a depot's cursor.
+    fn is_left_out(&self, id: DepotId, query: &Query) -> bool {
+        query.rule.every.is_none() && self.left_out.get(&id).is_some_and(|&from| from <= query.born)
+    }
+
     fn retired_at(&self, group: &Group) -> Time {
         if group.versions.retired == Version::MAX { Time::MAX } else { self.timeline.time_of(group.versions.retired) }
     }
@@ -319,6 +324,7 @@ impl<'a> View<'a> {
                         Some(it) => snapshot.holds.covered_before(id, it.added).unwrap_or(time).max(time),
                         None => time,
                     };
+                let time = if snapshot.is_left_out(id, query) { -1 } else { time };
                 if time != depot.cursor.time {
                     coverage.insert(entry.name.clone(), (time >= 0).then_some(time));
                 }
@@ -336,6 +342,12 @@ impl<'a> View<'a> {
                 }
             }
         }
+
+        // Those that have no sensor left in the row may have had one.
+        let is_shown =
+            |id: &&DepotId| snapshot.sources.scope.as_ref().is_none_or(|it| it.depots.binary_search(id).is_ok());
+        let left_out = snapshot.left_out.keys().filter(is_shown).filter(|&&id| snapshot.is_left_out(id, query));
+        coverage.extend(left_out.map(|&id| (snapshot.catalog.depots[id as usize].name.clone(), None)));
 
         let no_readings = window_end.is_some_and(|end| summary.time > end) && readout.is_blank;
         // A depot says that its sensors read only when the window ends. One that was cut short may have had that to say.
@@ -378,7 +390,7 @@ impl<'a> View<'a> {
         // Restored roots may lack the return of a retired sensor. Its depot reports only once they have that.
         let may_return = |&id: &DepotId| {
             let depot = &snapshot.depots[id as usize];
-            depot.is_unheard && Some(depot.cursor.time) <= window_end
+            depot.cursor.is_restored && !depot.released && Some(depot.cursor.time) <= window_end
         };
         let is_awaited =
             || if summary.time == Time::MAX { &contributors[..] } else { &departed }.iter().any(may_return);

@@ -29,7 +29,6 @@ pub(super) struct DepotView {
     /// Of a depot that has been released, and only if it is past the cursor.
     pub uncounted: Option<(Time, Time)>,
     pub was_brought_back: bool,
-    pub is_unheard: bool,
     pub last_words: Vec<(Time, Time)>,
     pub lost: Vec<LostRange>,
     pub released: bool,
@@ -61,6 +60,8 @@ pub(super) struct DepotTable {
     pub views: DepotViews,
     /// The depots in the fleet, by the epoch of the leader that they last confirmed in to.
     pub by_leader: BTreeMap<u64, BTreeSet<DepotId>>,
+    /// See [`Catalog::left_out_from`].
+    pub left_out: Shared<BTreeMap<DepotId, Version>>,
     /// Of the state that it shows, and of that state's catalog.
     versions: Option<(u64, Version)>,
 }
@@ -90,6 +91,11 @@ impl DepotTable {
             was.and_then(|epoch| self.by_leader.get_mut(&epoch)).map(|depots| depots.remove(&id));
             is.map(|epoch| self.by_leader.entry(epoch).or_default().insert(id));
             self.by_leader.retain(|_, depots| !depots.is_empty());
+        }
+        match state.catalog.left_out_from(id, new.cursor.fleet).filter(|_| new.cursor.readings > 0 && !new.released) {
+            Some(version) => drop(self.left_out.insert(id, version)),
+            None if self.left_out.contains_key(&id) => drop(self.left_out.remove(&id)),
+            None => {}
         }
         match page.get_mut(place % PAGE) {
             Some(old) => *old = new.into(),
@@ -145,7 +151,6 @@ impl DepotView {
             resumed_at: depot.losses.resumed_at,
             uncounted: depot.uncounted.filter(|it| depot.released && it.0 > cursor.time),
             was_brought_back: depot.losses.was_brought_back,
-            is_unheard: depot.is_unheard && !depot.released,
             last_words: depot.losses.last_words().to_vec(),
             lost: depot.losses.ranges().to_vec(),
             released: depot.released || depot.is_shut,

@@ -3,11 +3,11 @@
 //!
 //! Reports wait while the state is read, so this only copies. The rows are made from the copy, by [`ReadSnapshot::answers`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use tiertrack_query::{Catalog, Cell, DepotId, HubId, Key, Query, QueryId, Span, Time};
+use tiertrack_query::{Catalog, Cell, DepotId, HubId, Key, Query, QueryId, Span, Time, Version};
 
 use super::depots::{DepotTable, DepotViews};
 use super::scope::Scope;
@@ -68,6 +68,7 @@ pub struct ReadSnapshot {
     pub(super) timeline: Shared<Timeline>,
     pub(super) holds: Shared<Holds>,
     pub(super) depots: DepotViews,
+    pub(super) left_out: Shared<BTreeMap<DepotId, Version>>,
     /// In order of name.
     pub(super) query_views: Vec<QueryView>,
 }
@@ -183,6 +184,7 @@ impl Reader {
             timeline: state.timeline.clone(),
             holds: state.holds.clone(),
             depots: sources.depots.clone(),
+            left_out: self.0.left_out.clone(),
             sources,
             query_views,
         })

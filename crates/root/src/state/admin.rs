@@ -24,6 +24,7 @@ impl State {
             }
             Change::GiveUpOnHubs(names) => self.give_up_on_hubs(who, time, names),
             Change::RevokeAgain(_) => self.change_at_once(who, time, change),
+            Change::RevokeCertificate { .. } if !self.is_as_release_0_4 => self.change_at_once(who, time, change),
             _ if self.gathering.bars_changes => Outcome::Awaiting(self.awaited_hubs().map(|it| it.0.into()).collect()),
             change => self.change_at_once(who, time, change),
         }
@@ -60,6 +61,13 @@ impl State {
             Act::LetGo { depot, covered_to } => return self.owe(depot, covered_to, entry.time),
             Act::Maintenance(change) => return drop(self.change_maintenance(entry.who, entry.time, change)),
             Act::Released { depot, release } => return self.recall_release(depot, release),
+            Act::Acknowledged { excursions, titles, note } => {
+                return self.recall_note(excursions, &titles, Acknowledgement { by: entry.who, at: entry.time, note });
+            }
+            Act::Settled { depot, what, is_written_off } => {
+                return self.settle(depot, is_written_off, AuditEntry { time: entry.time, who: entry.who, what });
+            }
+            Act::FleetShown { depot, fleet, at } => return self.note_fleet_shown(depot, fleet, at),
             _ => {}
         }
         let before = self.catalog.clone();
@@ -160,7 +168,9 @@ impl State {
         let (serials, tokens) = (&revocations.certificates - self.access.revoked(), self.access.revoke(revocations));
         let what = match act {
             Act::Begin(_) | Act::LetGo { .. } | Act::Released { .. } => unreachable!("nobody asks for it"),
-            Act::Maintenance(_) => unreachable!("it changes no catalog"),
+            Act::Maintenance(_) | Act::Acknowledged { .. } | Act::Settled { .. } | Act::FleetShown { .. } => {
+                unreachable!("it changes no catalog")
+            }
             Act::Fleet(_) => {
                 let diff = diff.unwrap_or_default();
                 self.tell_of_new_homes(&diff);

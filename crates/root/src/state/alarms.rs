@@ -73,7 +73,7 @@ pub enum Trouble {
     CopyBehind(String),
     /// The named depot has sensors that the catalog cannot account for.
     Held(String),
-    /// No change can be made until the named hub has given restored roots what it has of the catalog's history.
+    /// Nothing counts, and no change can be made, until the named hub has given restored roots what it has of the catalog's history.
     HistoryAwaited(String),
     /// The named depot lacks some of its covered log, and nobody in reach holds it.
     Hole(String),
@@ -83,6 +83,8 @@ pub enum Trouble {
     OnlyLate(String),
     /// The named depot has a new excursion, whose report is waiting for the traffic limit.
     Unlisted(String),
+    /// No answer is given until the named depot has sent again what was covered before a restore or a migration.
+    CoverageAwaited(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -162,7 +164,10 @@ impl Trouble {
             }
             Self::Held(depot) => ("held", "TiertrackDepotHeld", "critical", "is held", Depot(depot)),
             Self::HistoryAwaited(hub) => {
-                ("catalog", "TiertrackCatalogAwaited", "warning", "is holding up changes", Hub(hub))
+                ("catalog", "TiertrackCatalogAwaited", "critical", "is holding up every depot", Hub(hub))
+            }
+            Self::CoverageAwaited(depot) => {
+                ("coverage", "TiertrackCoverageAwaited", "critical", "is holding up the answers", Depot(depot))
             }
             Self::HubDown(hub) => ("hub_down", "TiertrackHubDown", "warning", "is out of touch", Hub(hub)),
             Self::HubBypassed(hub) => ("hub_bypassed", "TiertrackHubBypassed", "warning", "is not in use", Hub(hub)),

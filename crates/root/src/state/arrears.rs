@@ -81,7 +81,7 @@ impl State {
         // A quiet depot rests again once it has reported its retirement.
         let wait = if self.has_heard_of_retirement(id) { ARREARS_WAIT + self.leeway(id) } else { ARREARS_WAIT };
         let is_recent = depot.arrears.is_some_and(|arrears| self.now - arrears.heard.0 < wait);
-        self.is_rolling_forward() || (self.owes(id) && (is_recent || self.is_staging_for(id)))
+        self.is_gathering() || (self.owes(id) && (is_recent || self.is_staging_for(id)))
     }
 
     /// A backlog moves no cursor until all of it has come, and needs nothing more of its depot.
@@ -103,6 +103,15 @@ impl State {
         if self.is_let_go(id) && self.owes(id) {
             self.note_heard_of(id, self.now);
             self.readmit(id);
+        }
+    }
+
+    /// Call when the roots take reports again. No depot could hand anything over until now.
+    pub(super) fn restart_arrears(&mut self) {
+        for id in self.depots.list(List::Leaving) {
+            if self.is_in_arrears(id) {
+                self.note_heard_of(id, self.now);
+            }
         }
     }
 
@@ -136,7 +145,7 @@ impl State {
     }
 
     /// After a sync, a hub names again the depots that it has turned away.
-    fn ask_for_retired(&mut self, hub: HubId) {
+    pub(super) fn ask_for_retired(&mut self, hub: HubId) {
         self.hubs[hub as usize].cohort().into_iter().for_each(|cohort| self.fence(cohort));
     }
 

@@ -1,9 +1,11 @@
 //! Waits for depots to send again what the roots had covered, and have forgotten.
 //!
-//! A state that was made from an earlier release's folder lacks the reports since its last snapshot. Until each depot is
-//! covered as far as those took it, an answer would move coverage back, so none is given.
+//! A backup lacks the reports since it was taken, and a state that was made from an earlier release's folder may lack those since its last
+//! snapshot. Until each depot is covered as far as those took it, an answer would move coverage back, so none is given.
+//!
+//! A folder says how far that was. A backup cannot, but no cursor from before a restore is as far as one that was sealed after it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Cursor;
@@ -12,10 +14,13 @@ use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_query::{DepotId, Time};
 
 use super::State;
-use crate::{Acknowledgement, Change, Command, ExcursionId, Outcome};
+use super::excursions::RecalledNotes;
+use crate::{Acknowledgement, Change, Command, Outcome};
 
 /// Rows are current this long after their depots are. One that is still held was held before, and for good.
 const ROWS_WAIT: Duration = Duration::from_secs(30);
+/// How much older than it is a slow link can make a cursor seem.
+const AGE_ERROR: Duration = Duration::from_secs(3);
 
 /// How far a depot may have been shown as covered, and as archived.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,8 +37,29 @@ pub(super) struct CatchUp {
     resets: BTreeMap<DepotId, Option<Time>>,
     /// Since when only rows have been waited for.
     covered_at: Option<Mono>,
-    /// In order. Each waits for its excursions to be listed again.
-    acknowledgements: Vec<(Vec<ExcursionId>, Acknowledgement)>,
+    /// When the roots were restored, until the wait is over.
+    #[serde(default)]
+    restored_at: Option<Mono>,
+    /// The depots that have yet to be covered past that moment. Each is then taken to have `reached` that cursor before.
+    #[serde(default)]
+    unheard: BTreeSet<DepotId>,
+    /// Notes from a folder, which the audit log has yet to have, and from the history.
+    pub acknowledgements: RecalledNotes,
+    #[serde(default)]
+    pub audited_notes: RecalledNotes,
+}
+
+impl CatchUp {
+    /// Notes go on waiting for their excursions.
+    pub fn end(&mut self) {
+        let CatchUp { acknowledgements, audited_notes, .. } = std::mem::take(self);
+        *self = CatchUp { acknowledgements, audited_notes, ..CatchUp::default() };
+    }
+
+    /// Call for depots that earlier roots may have covered further.
+    pub fn expect(&mut self, depots: impl Iterator<Item = DepotId>) {
+        self.unheard.extend(depots.filter(|_| self.restored_at.is_some()));
+    }
 }
 
 impl State {
@@ -51,7 +77,12 @@ impl State {
             self.catch_up.acknowledgements.push((ids.clone(), given));
             return self.pass_over();
         }
-        self.apply(command).outcome
+        let (first_new, outcome) = (self.catalog.next_query(), self.apply(command).outcome);
+        if self.catalog.queries.range(first_new..).any(|(_, query)| query.live_from.is_some()) {
+            self.catalog.queries.range_mut(first_new..).for_each(|(_, query)| query.drop_past());
+            *self = std::mem::take(self).rederived();
+        }
+        outcome
     }
 
     /// Makes a move of each change of depot under an earlier release, dated after all that has counted. `newest` has the
@@ -81,56 +112,87 @@ impl State {
         self.review_catch_up();
     }
 
+    /// The same for a state that has just been restored, until every depot has reported again.
+    pub fn await_reports(&mut self) {
+        self.catch_up.restored_at = Some(self.now);
+        self.catch_up.expect(0..self.depots.len() as DepotId);
+    }
+
     pub fn is_catching_up(&self) -> bool {
-        !self.catch_up.reached.is_empty()
+        !self.catch_up.reached.is_empty() || self.catch_up.restored_at.is_some()
     }
 
     /// The names of the depots that have yet to send again all that had been covered.
     pub fn depots_to_catch_up(&self) -> impl Iterator<Item = &str> {
-        let awaited = self.catch_up.reached.iter().filter(|&(&depot, &reached)| !self.has_reached(depot, reached));
-        awaited.map(|(&depot, _)| self.catalog.depots[depot as usize].name.as_str())
+        let behind = self.catch_up.reached.iter().filter(|&(&depot, &reached)| !self.has_reached(depot, reached));
+        let awaited = behind.map(|it| it.0).chain(&self.catch_up.unheard).filter(|&&depot| self.is_expected(depot));
+        awaited.map(|&depot| self.catalog.depots[depot as usize].name.as_str())
     }
 
-    /// Gives up the wait, so that coverage moves back as it does in a restore.
+    /// Whether a depot is neither retired nor revoked.
+    fn is_expected(&self, depot: DepotId) -> bool {
+        self.catalog.depots[depot as usize].retired_at.is_none() && !self.is_shut_out(depot)
+    }
+
+    /// Gives up the wait, so that coverage moves back.
     pub(super) fn call_it_a_restore(&mut self, who: String, time: Time) -> Outcome {
         if self.is_catching_up() {
             let awaited = Vec::from_iter(self.depots_to_catch_up()).join(", ");
-            let what = format!("called the migration a restore, without waiting for: {awaited}");
+            let what = match self.catch_up.restored_at {
+                Some(_) => format!("let coverage go back after a restore, without waiting for: {awaited}"),
+                None => format!("called the migration a restore, without waiting for: {awaited}"),
+            };
             self.access.record(AuditEntry { time, who, what });
-            self.catch_up.reached.clear();
+            self.catch_up.end();
         }
         Outcome::Done
     }
 
-    /// Call after each command.
+    /// Call at each tick.
     pub(super) fn review_catch_up(&mut self) {
-        if self.is_catching_up() && self.depots_to_catch_up().next().is_none() {
-            let since = *self.catch_up.covered_at.get_or_insert(self.now);
-            if self.now - since >= ROWS_WAIT || !self.holds_a_row_back() {
-                self.catch_up.reached.clear();
-            }
-        }
-        if self.is_catching_up() {
+        if !self.is_catching_up() || self.is_gathering() || self.depots_to_catch_up().next().is_some() {
             return;
         }
-        for (ids, given) in std::mem::take(&mut self.catch_up.acknowledgements) {
-            let (listed, unlisted): (Vec<_>, Vec<_>) = ids.iter().partition(|&&id| self.excursions.get(id).is_some());
-            self.acknowledge(&listed, given.clone());
-            self.catch_up.acknowledgements.extend((!unlisted.is_empty()).then_some((unlisted, given)));
+        let since = *self.catch_up.covered_at.get_or_insert(self.now);
+        if self.now - since >= ROWS_WAIT || !(self.holds_a_row_back() || self.is_taking_arrears()) {
+            self.catch_up.end();
         }
     }
 
-    /// One that has lost its disk on the way never does, since answers would lack readings that they had counted.
+    /// Call with the `age` of each cursor in a report. A depot is heard once it is covered, under every query, to one that it sealed after
+    /// the restore.
+    pub(super) fn hear_after_restore(&mut self, depot: DepotId, age: Duration) {
+        let Some(restored_at) = self.catch_up.restored_at else { return };
+        // The age is only a bound, and a quiet depot makes no second report to better it.
+        let slack = if self.is_quiet(depot) { AGE_ERROR } else { Duration::ZERO };
+        let cursor = self.cursor(depot);
+        let is_past = age <= self.now - restored_at + slack && !cursor.is_restored && !cursor.reads_the_past();
+        if is_past && self.catch_up.unheard.remove(&depot) {
+            self.catch_up.resets.insert(depot, cursor.reset_at);
+            self.catch_up.reached.insert(depot, Reached { covered_to: cursor.time, archived_to: Time::MIN });
+        }
+    }
+
+    /// One that has lost its disk during a migration never does, since answers would lack readings that they had counted.
     fn has_reached(&self, depot: DepotId, reached: Reached) -> bool {
         let cursor @ Cursor { reset_at, .. } = self.cursor(depot);
         let is_whole = reset_at == self.catch_up.resets[&depot] || reset_at >= Some(reached.covered_to);
-        is_whole && cursor.time >= reached.covered_to && cursor.archival.to >= reached.archived_to
+        (is_whole || self.catch_up.restored_at.is_some())
+            && cursor.time >= reached.covered_to
+            && cursor.archival.to >= reached.archived_to
+    }
+
+    /// Whether a retired depot is there, and is sending its last readings again. Nobody waits for one that is not.
+    fn is_taking_arrears(&self) -> bool {
+        let is_there = |depot| self.hub_of(depot).is_some() || self.placement.hubs_of(depot).next().is_some();
+        self.catch_up.unheard.iter().any(|&depot| self.is_in_arrears(depot) && is_there(depot))
     }
 
     fn holds_a_row_back(&self) -> bool {
         self.holds.keys().filter_map(|key| self.holds.get(key)).any(|(_, coverage)| {
             let covered_to = |depot: DepotId| coverage.get(depot as usize).map_or(-1, |it| it.time);
-            self.catch_up.reached.iter().any(|(&depot, reached)| covered_to(depot) < reached.covered_to)
+            let mut reached = self.catch_up.reached.iter();
+            reached.any(|(&depot, reached)| covered_to(depot) < reached.covered_to && self.is_expected(depot))
         })
     }
 }

@@ -47,8 +47,6 @@ pub(crate) struct Depot {
     pub release: Option<Box<CoveredRelease>>,
     /// Part of a backlog that no hub is sending at present.
     pub(super) staged: Option<super::staged::Staged>,
-    /// The roots have been restored since its last report, so it may have sensors that they have yet to get back.
-    pub is_unheard: bool,
     /// While it was retired, it had a reading of this log time that was not covered when it said so, at that time. Only a cursor
     /// that passes it puts an end to that, since a depot that is brought back may never report.
     pub uncounted: Option<(Time, Time)>,
@@ -82,7 +80,6 @@ impl Default for Depot {
             failed_search: None,
             release: None,
             staged: None,
-            is_unheard: false,
             uncounted: None,
             breaks_at: None,
             values_asked: None,

@@ -17,6 +17,7 @@ mod owed;
 mod owners;
 #[cfg(test)]
 mod paging_tests;
+mod recalled;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref};
@@ -32,6 +33,7 @@ use tiertrack_query::{
 use self::merging::BySensor;
 use self::owed::AlertHistory;
 pub use self::owed::{OwedPage, Pages};
+pub(super) use self::recalled::RecalledNotes;
 use super::fair_shares::Excess;
 use super::overlaps::Repeat;
 use super::paging::Outbox;

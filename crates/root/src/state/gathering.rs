@@ -1,7 +1,10 @@
 //! Gets back from the hubs what the roots lack of the catalog's history.
 //!
 //! Each hub names its history when its link is made active. One that has more is asked for it. A change that was made before the last hub
-//! had been heard could take the place of one that only that hub holds, so after a restore none is until then. Answers do not wait.
+//! had been heard could take the place of one that only that hub holds, so after a restore none is until then.
+//!
+//! Nor does any reading count until then, since that change may have moved or relabelled its sensor, and nothing takes back what has
+//! counted. So while the roots are **gathering** they place no depot, take no report and let no depot go. Depots see only the whole history.
 //!
 //! Roots cannot tell their first founding from a later one. So they take changes, until they are shown a block that other roots signed.
 
@@ -21,14 +24,26 @@ use crate::command::Mail;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Gathering {
-    /// No change is made until every hub is `settled`.
+    /// No change is made, and nothing counts, until every hub is `settled`.
     pub bars_changes: bool,
+    /// Readings count all the same, until some node shows that the roots lack a change.
+    #[serde(default)]
+    is_upgrade: bool,
     /// The hubs that have had nothing more since the founding or the restore, or that an operator has given up on.
     settled: BTreeSet<HubId>,
+    /// Those of them that have been given up on, and not heard since.
+    #[serde(default)]
+    given_up: BTreeSet<HubId>,
     /// The hubs that are not yet being sent the history on their active links, each with its own.
     heads: BTreeMap<HubId, (Head, Standing)>,
     /// The hub that was last asked for blocks, how many it was told to skip, and when.
     asked: Option<(HubId, usize, Mono)>,
+    /// The hubs that have named a depot which the catalog did not have as working then.
+    #[serde(default)]
+    pub put_off: BTreeSet<HubId>,
+    /// The root that was restored, until a hub or another root has shown its history. It may have been down during a revocation.
+    #[serde(default)]
+    pub sole_witness: Option<String>,
     /// The start of the history that these roots began, before they found an earlier one.
     pub abandoned: Option<u64>,
 }
@@ -56,23 +71,52 @@ impl Gathering {
 }
 
 impl State {
-    /// The hubs that changes are waiting for. Each comes with whether it has been heard, and has a history that has parted from the roots'.
+    /// The hubs that changes and reports are waiting for. Each comes with whether it has been heard, and has a history that has parted from the roots'.
     pub fn awaited_hubs(&self) -> impl Iterator<Item = (&str, bool)> {
         let Gathering { bars_changes, settled, heads, .. } = &self.gathering;
         let hubs =
             (0..).zip(&self.catalog.hubs).filter(|(id, hub)| *bars_changes && !hub.retired && !settled.contains(id));
+        let hubs = hubs.filter(|&(id, _)| self.is_as_release_0_4 || !self.is_hub_shut_out(id));
         hubs.map(|(id, hub)| (&*hub.name, heads.get(&id).is_some_and(|it| it.1 == Standing::Parted)))
     }
 
     /// Roots that find themselves behind, though nobody restored them, know only what the hubs that they have links to hold.
     pub(super) fn bar_changes(&mut self) {
+        self.gathering.is_upgrade = false;
         if !std::mem::replace(&mut self.gathering.bars_changes, true) {
-            self.gathering.settled.retain(|&hub| self.hubs[hub as usize].is_connected());
+            let Gathering { settled, given_up, .. } = &mut self.gathering;
+            settled.retain(|hub| self.hubs[*hub as usize].is_connected() || given_up.contains(hub));
         }
     }
 
-    pub(super) fn is_rolling_forward(&self) -> bool {
-        self.gathering.bars_changes && self.gathering.asked.is_some()
+    /// Whether the catalog may lack a change that has been made. Release 0.4.0 took reports all the same.
+    pub fn is_gathering(&self) -> bool {
+        self.gathering.bars_changes && !self.gathering.is_upgrade && !self.is_as_release_0_4
+    }
+
+    /// Call after [`State::branch`] for the last state of roots that were stopped to be upgraded. It lacks no change.
+    pub fn note_upgrade(&mut self) {
+        self.gathering.is_upgrade = true;
+    }
+
+    /// Call after [`State::branch`], with the root whose history has been taken for all that was revoked.
+    pub fn rely_on(&mut self, root: &str) {
+        self.gathering.sole_witness = Some(root.to_owned());
+    }
+
+    pub fn sole_witness(&self) -> Option<&str> {
+        self.gathering.sole_witness.as_deref()
+    }
+
+    fn end_gathering(&mut self) {
+        let has_waited = self.is_gathering();
+        (self.gathering.bars_changes, self.gathering.sole_witness) = (false, None);
+        self.record_deferred();
+        if has_waited {
+            self.registry.moves.note_link(self.catalog.fleet_version);
+            self.restart_arrears();
+            std::mem::take(&mut self.gathering.put_off).into_iter().for_each(|hub| self.ask_for_retired(hub));
+        }
     }
 
     pub(super) fn hear_head(&mut self, hub: HubId, head: Head) {
@@ -105,7 +149,10 @@ impl State {
             }
             has_taken |= self.take_block(block);
         }
-        if is_awaited && !has_taken {
+        if has_taken && self.is_gathering() {
+            // One that had been given up on is back, and may have yet more.
+            self.gathering.settled.remove(&hub);
+        } else if is_awaited && !has_taken {
             self.part_from(hub);
         }
         self.gather();
@@ -135,8 +182,7 @@ impl State {
             }
         }
         if self.gathering.bars_changes && self.awaited_hubs().next().is_none() {
-            self.gathering.bars_changes = false;
-            self.record_deferred();
+            self.end_gathering();
         }
         for (hub, (_, standing)) in self.gathering.heads.clone() {
             if standing == Standing::Parted && !self.gathering.bars_changes {
@@ -167,6 +213,7 @@ impl State {
     /// From now on the hub is sent all that follows its first so many blocks.
     fn supply(&mut self, hub: HubId, kept: usize) {
         self.gathering.settled.insert(hub);
+        self.gathering.given_up.remove(&hub);
         self.gathering.heads.remove(&hub);
         self.let_go(hub, Some(kept));
     }
@@ -177,6 +224,7 @@ impl State {
     }
 
     fn let_go(&mut self, hub: HubId, kept: Option<usize>) {
+        self.gathering.sole_witness.take_if(|_| kept != Some(0));
         self.gathering.asked.take_if(|asked| asked.0 == hub);
         self.applied.mail.extend(self.hubs[hub as usize].active_link().map(|link| (link, Mail::History(kept))));
     }
@@ -187,7 +235,9 @@ impl State {
         }
         names.retain(|name| self.awaited_hubs().any(|(awaited, _)| awaited == name));
         if !names.is_empty() {
-            self.gathering.settled.extend(names.iter().map(|name| self.index.hubs[name]));
+            let hubs = names.iter().map(|name| self.index.hubs[name]);
+            self.gathering.settled.extend(hubs.clone());
+            self.gathering.given_up.extend(hubs);
             let what = format!("gave up on any changes that only these hubs hold: {}", names.join(", "));
             self.access.record(AuditEntry { time, who, what });
             self.gather();

@@ -2,17 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::history::{Act, Block, Entry, Hash, Head, History, head_of};
-use tiertrack_query::Time;
+use tiertrack_query::{DepotId, Time};
 
 use super::State;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct HistoryRecord {
     pub own: History,
-    /// Changes of access that were made while the history might still grow from elsewhere. They are entered once it cannot.
+    /// Revocations, notes and the like that were made while the history might still grow from elsewhere. They are entered once it cannot.
     deferred: Vec<Entry>,
     /// While nothing has been changed since a founding: as much as has come of the first entry of an earlier one.
     pub earlier: Option<History>,
+    /// How many of its last blocks no config rests on.
+    #[serde(default)]
+    unhurried: usize,
 }
 
 impl State {
@@ -35,12 +38,27 @@ impl State {
             return self.history.deferred.push(entry);
         }
         self.history.earlier = None;
+        let (urgent, can_wait) = (self.urgent_blocks(), entry.act.can_wait());
         self.history.own.append(&Entry { version: self.catalog.version, ..entry });
+        self.history.unhurried = if can_wait { self.history().whole().len() - urgent } else { 0 };
+    }
+
+    /// For a kind of entry that release 0.4.0 did not make, and that its hubs' histories therefore lack.
+    pub(super) fn record_new(&mut self, who: String, time: Time, act: Act) {
+        if !self.is_as_release_0_4 {
+            self.record(self.entry(who, time, act));
+        }
+    }
+
+    /// How many blocks a hub must have before its next config.
+    pub(crate) fn urgent_blocks(&self) -> usize {
+        self.history().whole().len() - self.history.unhurried
     }
 
     /// Tells the depots from this one on that other roots may have covered them further.
     pub(super) fn mark_cursors_restored(&mut self, first: usize) {
         self.depots.iter_mut().skip(first).for_each(|depot| depot.reported.cursor.is_restored = true);
+        self.catch_up.expect(first as DepotId..self.depots.len() as DepotId);
     }
 
     pub(super) fn record_deferred(&mut self) {
@@ -57,6 +75,7 @@ impl State {
     }
 
     pub(super) fn take_own_history(&mut self, blocks: Vec<Block>) {
+        self.gathering.sole_witness.take_if(|_| blocks.is_empty());
         blocks.into_iter().for_each(|block| _ = self.take_block(block));
         self.gather();
     }
@@ -66,6 +85,7 @@ impl State {
         let (block, is_last) = (Block { signature: None, ..block }, block.is_last);
         let is_own_first = block.previous == Hash::default() && self.history().blocks().first() == Some(&block);
         if self.history.own.push(block.clone()) {
+            self.history.unhurried = 0;
             // Where there was one more entry, there may be others.
             self.bar_changes();
             match is_last.then(|| self.history().entries().next_back().flatten()) {

@@ -353,7 +353,9 @@ impl State {
         let cohort = record.cohort.expect("a hub that has said hello has a cohort");
         self.budget.open(self.now, hub);
         self.gathering.relinked(hub, self.history_head());
-        self.registry.moves.note_link(self.catalog.fleet_version);
+        if !self.is_gathering() {
+            self.registry.moves.note_link(self.catalog.fleet_version);
+        }
         self.placement.forget_hub(hub);
         for id in self.depots.list(List::Contested) {
             self.depots[id as usize].ownership.hub_relinked(hub);

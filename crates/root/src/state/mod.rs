@@ -6,10 +6,11 @@
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `grants`, `review_queue`, `budget`, `meter` |
 //! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
 //! | The catalog's history, and how restored roots get it back | `founding`, `history`, `gathering`, `arrears`, `releases` |
+//! | That no restore or upgrade moves coverage back | `catch_up` |
 //! | Whether an operator's change is safe to make | `vetting` |
 //! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
-//! | A state that was made from an earlier release's | `assembly`, `catch_up`, `timed_rules` |
+//! | A state that was made from an earlier release's | `assembly`, `timed_rules` |
 //! | What spares a command from looking at the whole fleet | `depots`, `holders`, `paged`, and the tests in `costs`, which count `work` |
 //! | What holds between any two commands | `invariants` |
 //!
@@ -225,7 +226,6 @@ impl State {
         }
         self.applied.version = self.version;
         self.publish();
-        self.review_catch_up();
         std::mem::take(&mut self.applied)
     }
 
@@ -318,7 +318,8 @@ impl State {
         state
     }
 
-    /// Marks a state from a backup as having parted from the history that followed it. `restore_id` is random.
+    /// Marks a state from a backup as having parted from the history that followed it. `restore_id` is random. It answers at once, unless it is
+    /// then told to [`State::await_reports`].
     pub fn branch(&mut self, restore_id: u64) {
         self.restore_id = restore_id;
         self.clock.is_unbroken = false;
@@ -326,7 +327,7 @@ impl State {
         self.budget.forget();
         self.registry.moves.note_restore();
         self.alarms.note_restore();
-        self.depots.iter_mut().for_each(|depot| depot.is_unheard = true);
+        self.catch_up.end();
         self.mark_cursors_restored(0);
     }
 
@@ -381,6 +382,8 @@ impl State {
         self.release_departing();
         self.review_allowances();
         self.expire_explanations(time);
+        self.review_catch_up();
+        self.attach_recalled_notes();
         self.backlog.sweep(time, self.version);
         if self.ticks.is_multiple_of(120) {
             self.tidy_ledger(time);

@@ -47,7 +47,7 @@ impl Moves {
         (self.restored_at, self.start, self.asked) = (Some(Time::MAX), Some(Start::default()), None);
     }
 
-    /// Call when a hub gets a link.
+    /// Call when a hub gets a link that depots can be placed through.
     pub fn note_link(&mut self, fleet: Version) {
         self.start.iter_mut().for_each(|start| start.fleet = start.fleet.or(Some(fleet)));
     }

@@ -2,6 +2,7 @@
 
 use tiertrack_protocol::END_OF_TIME;
 use tiertrack_protocol::answers::AuditEntry;
+use tiertrack_protocol::history::Act;
 use tiertrack_protocol::inquiry::InquiryError;
 use tiertrack_protocol::pending::{Chosen, PendingAction};
 use tiertrack_query::{DepotId, Problems, SensorNo, Time};
@@ -49,15 +50,21 @@ impl State {
             Ok((id, _)) => id,
             Err(error) => return Outcome::Refused(Problems(vec![error.to_string()])),
         };
-        if self.written_off_by(depot, action, chosen).is_some() && !self.is_as_release_0_4 {
-            self.depots[id as usize].reported.cursor.pending = 0;
-        }
+        let is_written_off = self.written_off_by(depot, action, chosen).is_some() && !self.is_as_release_0_4;
         let verb = if action == PendingAction::Accept { "accept" } else { "discard" };
         let sensor = chosen.sensor.as_ref().map_or(String::new(), |name| format!(" of {name}"));
         let from = if chosen.from > 0 { format!(" from {}", chosen.from) } else { String::new() };
         let to = if chosen.to < END_OF_TIME { format!(" up to {}", chosen.to) } else { String::new() };
         let what = format!("told {depot} to {verb} its pending readings{sensor}{from}{to}");
-        self.access.record(AuditEntry { time, who, what });
+        self.record_new(who.clone(), time, Act::Settled { depot: id, what: what.clone(), is_written_off });
+        self.settle(id, is_written_off, AuditEntry { time, who, what });
         Outcome::Done
+    }
+
+    pub(super) fn settle(&mut self, depot: DepotId, is_written_off: bool, order: AuditEntry) {
+        if is_written_off {
+            self.depots[depot as usize].reported.cursor.pending = 0;
+        }
+        self.access.record(order);
     }
 }

@@ -215,6 +215,11 @@ impl State {
                     self.placement.set(depot, hub, link);
                     changed.push(depot);
                 }
+                // It may have been added or brought back, by a change that is yet to come.
+                _ if self.is_gathering() => {
+                    self.gathering.put_off.insert(hub);
+                    unknown.extend(link.map(|_| (name, None)));
+                }
                 known => {
                     let retired = known.map(|depot| Place {
                         depot,
@@ -453,6 +458,9 @@ impl State {
 
     /// Places those of these depots that should move and can, the one with the oldest coverage first.
     pub(super) fn place(&mut self, depots: Vec<DepotId>) {
+        if self.is_gathering() {
+            return;
+        }
         let is_in_doubt =
             |hub: &HubId| matches!(self.hubs[*hub as usize].health(), Health::Unlinked { was_closed: true, .. });
         let asking = depots.iter().filter(|depot| self.placement.asking.contains(depot));

@@ -1,4 +1,4 @@
-//! Invitations, and what is known of each node's release and certificate. No answer depends on any of it.
+//! Invitations, and what is known of each node's release and certificate. No answer's content depends on any of it.
 //!
 //! An invitation is kept as the public half of its secret, so neither a root's disk nor a backup can be used to join. It
 //! is used up by the first key that is presented with it. That key may present it again, since replies get lost.
@@ -80,6 +80,21 @@ impl State {
         let name = &self.catalog.depots[depot as usize].name;
         let recalled = self.registry.recalled_joins.range((name.clone(), 0)..=(name.clone(), u64::MAX));
         self.registry.joined.get(&depot).into_iter().flatten().chain(recalled.map(|it| &it.1)).copied().collect()
+    }
+
+    /// Whether every certificate that a depot is known to have has been revoked.
+    pub(super) fn is_shut_out(&self, depot: DepotId) -> bool {
+        let last_seen = self.depot_facts(depot).map(|it| self.has_revoked_key(it));
+        let last_joined = self.joined(depot).last().map(|&serial| self.is_revoked(serial));
+        last_seen.into_iter().chain(last_joined).reduce(|one, other| one && other) == Some(true)
+    }
+
+    pub(super) fn is_hub_shut_out(&self, hub: HubId) -> bool {
+        !self.hubs[hub as usize].has_links() && self.hub_facts(hub).is_some_and(|it| self.has_revoked_key(it))
+    }
+
+    fn has_revoked_key(&self, node: &NodeFacts) -> bool {
+        self.revoked().any(|serial| serial as u16 == node.serial_tag)
     }
 
     pub(super) fn joins(&self) -> BTreeSet<(String, u64)> {

@@ -34,6 +34,9 @@ impl State {
         if report.generation != cohort.generation() {
             return; // The sync that voided it is on its way.
         }
+        if self.is_gathering() && !cohort.members.is_empty() {
+            return self.orphan(hub); // The roots have found themselves behind since they placed those depots.
+        }
         self.bring_up_to_date(id, &mut report);
         self.read_ahead(id, &report);
         if report.seq != self.cohorts[&id].next_seq() || !self.is_well_formed(id, &report) {
@@ -73,6 +76,7 @@ impl State {
             let has_moved = member.cursor != self.cursor(member.depot);
             let before = self.cursor(member.depot);
             self.move_depot(member.depot, member.cursor, &member.per_depot);
+            self.record_fleet_shown(member.depot, before, &member.excursions);
             self.take_excursions(member.depot, before, &member.excursions);
             self.drop_staged(member.depot);
             if member.cursor.released > before.released {
@@ -85,7 +89,6 @@ impl State {
             depot.losses.add_boot_ends(member.cursor, &member.boot_ends);
             let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
             depot.via = Some(hub);
-            depot.is_unheard &= !has_moved;
             depot.is_held &= !has_moved;
             depot.liveness.hear(self.now, age, overdue_after);
             if member.age < u16::MAX {
@@ -95,6 +98,12 @@ impl State {
             if has_moved {
                 depot.ownership.cursor_moved(before, member.cursor, age <= STALE_AFTER, self.ticks);
             }
+            if member.age < u16::MAX {
+                self.hear_after_restore(member.depot, age);
+            }
+        }
+        if report.members.iter().any(|member| !member.excursions.is_empty()) {
+            self.attach_recalled_notes();
         }
         self.cohort(id).grants.honour(report.grant);
 

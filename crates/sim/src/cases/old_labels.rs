@@ -482,14 +482,13 @@ fn strays_of_a_fleet_that_restored_roots_lacked_count_once_it_is_back() {
     world.histories.at_hubs.remove(&1);
     world.has_own_checker = true;
     play(&mut world, &[(Action::RestoreRoots, 0), (Action::Start { node: second }, 0), (START, 60_000)]);
-    assert_eq!(world.control.state.cursor(1).readings, readings - 3);
+    assert!(world.control.state.cursor(1).is_restored, "something has counted without the relabel");
     play(&mut world, &[(Action::Start { node: first }, 60_000)]);
     assert_eq!(world.control.state.cursor(1).readings, readings);
 }
 
 #[test]
-#[should_panic(expected = "readings count under other labels")]
-fn known_issue_readings_take_the_present_labels_after_a_restore_if_their_hubs_are_down() {
+fn readings_keep_their_labels_after_a_restore_though_their_hubs_are_down_at_first() {
     let mut world = relabelled_since_a_backup(Plan { true_clocks: false, has_archive: false, ..calm(2, 2) });
     let ([first, second], fault) = ([0, 1].map(Node::Hub), crate::hub_disks::DiskFault::Lost);
     let down = [WIPE, Action::Kill { node: first }, Action::Kill { node: second }, Action::HubDisk { hub: 0, fault }];

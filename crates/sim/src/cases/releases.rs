@@ -71,8 +71,7 @@ fn counted(world: &World) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "14 readings count")]
-fn known_issue_a_moved_reading_counts_twice_if_restored_roots_first_hear_a_hub_that_missed_its_release() {
+fn a_moved_reading_counts_once_though_restored_roots_first_hear_a_hub_that_missed_its_release() {
     let mut world = released_by_an_image(true);
     after(&mut world, SWAP, 0);
     restore_with_a_hub_that_knows_nothing(&mut world);
@@ -81,8 +80,7 @@ fn known_issue_a_moved_reading_counts_twice_if_restored_roots_first_hear_a_hub_t
 
 /// Both depots are sent a reading from after the move, while the old one is cut off.
 #[test]
-#[should_panic(expected = "2 readings count")]
-fn known_issue_a_moved_reading_counts_twice_if_restored_roots_first_hear_a_hub_that_missed_the_move() {
+fn a_moved_reading_counts_once_though_restored_roots_first_hear_a_hub_that_missed_the_move() {
     let mut world = hushed(Plan { true_clocks: false, ..plan() });
     play(&mut world, &[(Action::BackupRoots, 1000), (Action::cut(OLD, None), 1000)]);
     move_truck(&mut world, (0, 1), 20_000);

@@ -108,8 +108,7 @@ fn a_row_has_the_reopened_depot_that_it_covers(is_added_while_closed: bool) {
 }
 
 #[test]
-#[should_panic(expected = "a covered reading is left out")]
-fn known_issue_a_restored_row_leaves_out_a_reopened_depot_that_it_claims_to_cover() {
+fn a_restored_row_does_not_claim_to_cover_a_reopened_depot_that_it_leaves_out() {
     a_row_has_the_reopened_depot_that_it_covers(true);
 }
 
@@ -120,12 +119,11 @@ fn an_excursion_ends_at_the_move_that_cut_it(is_backup_older: bool) {
     let [(_, Some(before))] = spans(&world)[..] else { panic!("the move has cut nothing") };
     play(&mut world, &[(if is_backup_older { MEND } else { BackupRoots }, 60_000), (RestoreRoots, 60_000)]);
     let [(_, Some(after))] = spans(&world)[..] else { panic!("it is not listed again") };
-    assert!((after - before).abs() <= 5000, "its end has moved: by {} ms", after - before);
+    assert_eq!(after, before, "its end has moved");
 }
 
 #[test]
-#[should_panic(expected = "its end has moved")]
-fn known_issue_a_restore_stretches_an_excursion_that_a_move_had_cut() {
+fn a_restore_keeps_the_end_of_an_excursion_that_a_move_had_cut() {
     an_excursion_ends_at_the_move_that_cut_it(true);
 }
 
@@ -188,8 +186,7 @@ fn an_order_to_discard_stays_on_the_audit_log(is_backup_older: bool) {
 }
 
 #[test]
-#[should_panic(expected = "the order is gone")]
-fn known_issue_a_restore_forgets_who_discarded_readings() {
+fn a_restore_keeps_who_discarded_readings() {
     an_order_to_discard_stays_on_the_audit_log(true);
 }
 

@@ -14,7 +14,17 @@ fn relabel(kind: usize) -> Step {
 }
 
 fn play(steps: &[Step]) -> Rewinds {
+    play_in(Rewinds::new(0, false).unwrap(), steps)
+}
+
+/// A note would take the place in the history of an entry that these steps bring back.
+fn play_without_notes(steps: &[Step]) -> Rewinds {
     let mut rewinds = Rewinds::new(0, false).unwrap();
+    rewinds.world.control.write_no_notes();
+    play_in(rewinds, steps)
+}
+
+fn play_in(mut rewinds: Rewinds, steps: &[Step]) -> Rewinds {
     steps.iter().for_each(|&step| rewinds.after(step, 25_000).unwrap());
     rewinds
 }
@@ -30,7 +40,8 @@ fn readings_of_sensors_that_a_restore_forgot_count_under_their_own_labels() {
 fn a_backup_brings_back_a_change_that_no_hub_had_and_that_an_older_backup_lost() {
     let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
     let change = RelabelDepot { depot: 0, region: 2 };
-    let mut rewinds = play(&[first, second, change, Backup, Restore(1), Fault(Action::Heal), Fault(Action::Heal)]);
+    let mut rewinds =
+        play_without_notes(&[first, second, change, Backup, Restore(1), Fault(Action::Heal), Fault(Action::Heal)]);
     assert_eq!(rewinds.world.control.state.catalog().fleet_version, 0);
     rewinds.after(Restore(0), 25_000).unwrap();
     rewinds.come_to_rest().unwrap();
@@ -183,29 +194,29 @@ fn held(rewinds: &Rewinds) -> Vec<u32> {
 }
 
 fn give_up(rewinds: &mut Rewinds) {
-    let (world, change) = (&mut rewinds.world, Change::GiveUpOnHubs(HUBS.map(|hub| hub.to_string()).into()));
-    world.control.administer(world.now, Command::Admin { who: "operator".into(), time: 0, change }, None);
+    let world = &mut rewinds.world;
+    world.control.give_up(world.now, &HUBS);
     world.histories.may_be_lost = true;
     rewinds.run_for(1000).unwrap();
 }
 
 #[test]
-fn changes_wait_for_the_last_hub_and_answers_do_not() {
+fn changes_and_reports_wait_for_the_last_hub() {
     let mut rewinds = play(&[Backup, relabel(1), Fault(Action::Kill { node: HUBS[1] }), Restore(0)]);
     assert_eq!(awaited(&rewinds), [("h1", false)]);
-    assert!(rewinds.answers().unwrap().sources.iter().all(|source| !source.stale && source.fleet == 1));
+    assert!(rewinds.answers().unwrap().sources.iter().all(|source| source.stale && source.fleet == 0));
     let change = Command::Admin { who: "operator".into(), time: 0, change: Change::DeleteQuery { name: "top".into() } };
     assert_eq!(rewinds.world.control.state.duplicate().apply(change).outcome, Outcome::Awaiting(vec!["h1".into()]));
     rewinds.come_to_rest().unwrap();
 }
 
 #[test]
-fn a_depot_is_held_only_until_the_one_hub_that_has_its_fleet_is_back() {
+fn every_depot_is_stale_and_none_is_held_until_the_one_hub_that_has_its_fleet_is_back() {
     let ([first, second], back) =
         (HUBS.map(|node| Fault(Action::Kill { node })), Fault(Action::Start { node: HUBS[1] }));
     let mut rewinds = play(&[Backup, second, relabel(1), first, Restore(0), back, Backup]);
-    assert_eq!(held(&rewinds), [0]);
-    assert!(rewinds.answers().unwrap().sources.iter().map(|source| source.stale).eq([true, false, false]));
+    assert_eq!(held(&rewinds), [0; 0]);
+    assert!(rewinds.answers().unwrap().sources.iter().all(|source| source.stale));
     rewinds.come_to_rest().unwrap();
     assert_eq!(held(&rewinds), [0; 0]);
 }
@@ -239,17 +250,54 @@ fn a_depot_whose_sensors_a_lost_change_left_alone_carries_on() {
 fn a_hub_keeps_a_history_that_has_parted_from_the_roots_until_it_is_given_up_on() {
     let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
     let back = HUBS.map(|node| Fault(Action::Start { node }));
-    let mut rewinds = play(&[Backup, first, Step::ToggleColumn, second, Restore(0)]);
+    let mut rewinds = play_without_notes(&[Backup, first, Step::ToggleColumn, second, Restore(0)]);
     give_up(&mut rewinds);
     [back[0], relabel(1), first].into_iter().for_each(|step| rewinds.after(step, 40_000).unwrap());
     let true_one = rewinds.world.control.state.history().head();
     [Restore(0), back[1], back[0]].into_iter().for_each(|step| rewinds.after(step, 40_000).unwrap());
-    assert_eq!((awaited(&rewinds), held(&rewinds)), (vec![("h0", true)], vec![0]));
+    assert_eq!((awaited(&rewinds), held(&rewinds)), (vec![("h0", true)], vec![]));
     assert_eq!(rewinds.world.histories.at_hubs[&0].head(), true_one);
 
     [second, Restore(0)].into_iter().for_each(|step| rewinds.after(step, 40_000).unwrap());
     give_up(&mut rewinds);
     rewinds.come_to_rest().unwrap();
+}
+
+/// The newer backup's change never reached a hub, and they were given another in its place.
+#[test]
+fn a_backup_that_has_parted_from_every_hub_names_them_and_counts_again_once_they_are_given_up() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    let mut rewinds = play(&[first, second, Step::ToggleColumn, Backup]);
+    rewinds.world.histories.may_be_lost = true;
+    [Restore(1), Fault(Action::Heal), Fault(Action::Heal)]
+        .into_iter()
+        .for_each(|it| rewinds.after(it, 25_000).unwrap());
+    let (world, change) = (&mut rewinds.world, Change::RevokeCertificate { serial: 77 });
+    world.control.administer(world.now, Command::Admin { who: "operator".into(), time: 0, change }, None);
+    [Fault(Action::Heal), Restore(0)].into_iter().for_each(|step| rewinds.after(step, 25_000).unwrap());
+    assert_eq!(awaited(&rewinds), [("h0", true), ("h1", true)]);
+    give_up(&mut rewinds);
+    rewinds.run_for(29_000).unwrap();
+    assert!(rewinds.answers().unwrap().sources.iter().all(|source| !source.stale));
+}
+
+#[test]
+fn answers_wait_for_the_last_depot_and_come_within_30_s_of_its_path() {
+    let mut rewinds = play(&[Backup, relabel(1), Fault(Action::cut(Node::Depot(2), None)), Restore(0), Backup]);
+    assert!(rewinds.world.control.state.depots_to_catch_up().eq(["d2"]));
+    rewinds.after(Fault(Action::Heal), 30_000).unwrap();
+    assert!(!rewinds.world.control.state.is_catching_up());
+}
+
+#[test]
+fn answers_come_within_30_s_of_the_last_hub_however_long_it_was_away() {
+    for away in [0, 7000, 100_000, 1_000_000] {
+        let mut rewinds = play(&[Backup, relabel(1), Fault(Action::Kill { node: HUBS[1] }), Restore(0)]);
+        rewinds.run_for(away).unwrap();
+        assert!(rewinds.world.control.state.is_catching_up());
+        rewinds.after(Fault(Action::Start { node: HUBS[1] }), 30_000).unwrap();
+        assert!(!rewinds.world.control.state.is_catching_up(), "{away}");
+    }
 }
 
 #[test]

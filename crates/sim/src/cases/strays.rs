@@ -31,6 +31,10 @@ fn play(world: &mut World, actions: &[(Action, Millis)]) {
     actions.iter().for_each(|&(action, millis)| after(world, action, millis));
 }
 
+fn give_up_home(world: &mut World) {
+    world.control.give_up(world.now, &[HOME]);
+}
+
 fn take_image(world: &mut World) -> Time {
     after(world, BACKUP, 0);
     EPOCH + world.now
@@ -130,6 +134,19 @@ fn what_a_hub_remembers_resets_a_depot_only_once() {
 }
 
 #[test]
+#[should_panic(expected = "coverage has moved back")]
+fn known_issue_a_restore_moves_back_the_coverage_of_a_lost_disk_whose_log_was_ahead() {
+    let mut world = network(1);
+    take_image(&mut world);
+    after(&mut world, Action::Reboot { depot: 0, error: 900_000 }, 20_000);
+    let before = world.control.state.cursor(0).time;
+    play(&mut world, &[(RESTORE, 0), (Action::RestoreRoots, 0)]);
+    play(&mut world, &[(Action::SetClock { node: DEPOT, error: 0 }, 0), (START, 45_000)]);
+    let state = &world.control.state;
+    assert!(state.is_catching_up() || state.cursor(0).time >= before, "coverage has moved back");
+}
+
+#[test]
 fn a_depot_that_only_restarts_around_a_restore_is_not_reset() {
     let mut world = network(3);
     play(&mut world, &[(REBOOT, 10_000), (Action::Kill { node: HOME }, 15_000), (REBOOT, 10_000)]);
@@ -145,7 +162,10 @@ fn a_lost_disk_is_shown_in_time_though_its_hub_has_forgotten_it_or_is_away() {
         let copied_at = take_image(&mut world);
         world.run_for(6000).unwrap();
         play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0)]);
-        (!is_away).then(|| after(&mut world, Action::Start { node: HOME }, 0));
+        match is_away {
+            true => give_up_home(&mut world),
+            false => after(&mut world, Action::Start { node: HOME }, 0),
+        }
         after(&mut world, START, 45_000);
         assert_reset_at(&mut world, copied_at);
         after(&mut world, Action::Heal, 0);
@@ -161,7 +181,9 @@ fn a_watcher_that_was_away_is_told_all_that_a_hub_remembers() {
     let copied_at = take_image(&mut world);
     play(&mut world, &[(REBOOT, 10_000); 3]);
     play(&mut world, &[(RESTORE, 0), (Action::Start { node }, 15_000), (Action::Kill { node: HOME }, 0)]);
-    play(&mut world, &[(Action::RestoreRoots, 0), (START, 45_000)]);
+    after(&mut world, Action::RestoreRoots, 0);
+    give_up_home(&mut world);
+    after(&mut world, START, 45_000);
     assert_reset_at(&mut world, copied_at);
 }
 
@@ -196,14 +218,16 @@ fn a_lost_disk_is_not_shown_if_its_hub_and_the_roots_forget_it_too() {
     assert_taken_to_have_been_off(&world, copied_at);
 }
 
-/// No other hub could watch it. The depot must be current within 30 s of having a path, so it cannot wait for that hub.
+/// No other hub could watch it, and an operator gives it up.
 fn with_the_hub_that_knows_away() -> (World, Time) {
     let mut world = network(2);
     after(&mut world, Action::cut(HOME, Some(Node::Hub(1))), 0);
     let copied_at = take_image(&mut world);
     world.run_for(8000).unwrap();
     after(&mut world, REBOOT, 12_000);
-    play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0), (START, 40_000)]);
+    play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0)]);
+    give_up_home(&mut world);
+    after(&mut world, START, 40_000);
     (world, copied_at)
 }
 

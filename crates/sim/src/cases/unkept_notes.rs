@@ -38,8 +38,7 @@ fn a_note_outlasts_a_restore(is_backup_older: bool) {
 }
 
 #[test]
-#[should_panic(expected = "the note is gone")]
-fn known_issue_a_restore_drops_a_note_that_was_made_at_the_roots_since_the_backup() {
+fn a_restore_keeps_a_note_that_was_made_at_the_roots_since_the_backup() {
     a_note_outlasts_a_restore(true);
 }
 
@@ -58,7 +57,8 @@ fn known_issue_an_unsent_note_is_lost_with_its_depots_disk() {
 }
 
 /// An upgrade from 0.3.0 leaves a note waiting until its depot reports that excursion again. There a relabel began a second one.
-fn a_note_on_a_second_excursion_outlasts_an_upgrade(is_parted_by_a_relabel: bool) {
+/// Says whether that is listed.
+fn a_note_on_a_second_excursion_outlasts_an_upgrade(is_parted_by_a_relabel: bool) -> bool {
     let (mut world, first) = with_an_excursion();
     match is_parted_by_a_relabel {
         true => play(&mut world, &[(Action::Relabel { depot: 1, sensor: 0 }, 10_000)]),
@@ -70,11 +70,17 @@ fn a_note_on_a_second_excursion_outlasts_an_upgrade(is_parted_by_a_relabel: bool
     warm_up(&mut world);
     read(&mut world, 0, COLD, 60_000);
     assert!(is_listed(&world), "the note is gone");
+    world.control.state.excursions().get(second).is_some()
 }
 
 #[test]
-#[should_panic(expected = "the note is gone")]
-fn known_issue_an_upgrade_loses_the_note_on_an_excursion_that_a_relabel_began() {
+#[should_panic(expected = "the second is not listed")]
+fn known_issue_an_upgrade_joins_the_excursion_that_a_relabel_began_to_the_one_that_it_cut() {
+    assert!(a_note_on_a_second_excursion_outlasts_an_upgrade(true), "the second is not listed");
+}
+
+#[test]
+fn an_upgrade_keeps_the_note_on_an_excursion_that_a_relabel_began() {
     a_note_on_a_second_excursion_outlasts_an_upgrade(true);
 }
 

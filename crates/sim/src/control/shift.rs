@@ -1,12 +1,12 @@
 //! The people on the shift, who write notes on excursions all through a run. No note may be lost, doubled or moved.
 //!
-//! A note changes nothing that hubs or depots hear of. So it is slipped into the roots' log between two commits, with random
-//! numbers of its own, and every seed has notes under all its faults without playing out any differently.
+//! Each is slipped into the roots' log between two commits, with random numbers of its own, so every seed has notes under all its faults.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
+use tiertrack_protocol::history::Head;
 use tiertrack_query::Time;
 use tiertrack_root::{Acknowledgement, Change, Command, Excursion, ExcursionId, Outcome, State};
 
@@ -20,21 +20,30 @@ const NEWEST: usize = 6;
 
 pub struct Shift {
     rng: Rng,
+    pub is_away: bool,
     /// What each excursion must list.
     notes: BTreeMap<ExcursionId, Vec<Acknowledgement>>,
-    /// Every list that an excursion has had, for a backup may have any.
-    past: Vec<(ExcursionId, Vec<Acknowledgement>)>,
+    /// Every note, with the history just after it, unless the roots were still gathering that.
+    written: Vec<(ExcursionId, Acknowledgement, Option<Head>)>,
+    /// Those that the last backup to be restored did not list.
+    undone: Vec<(ExcursionId, Acknowledgement, Option<Head>)>,
 }
 
 impl Shift {
     pub fn new(seed: u64) -> Shift {
-        Shift { rng: Rng::with_seed(seed ^ 0x5_41f7), notes: BTreeMap::new(), past: Vec::new() }
+        Shift {
+            rng: Rng::with_seed(seed ^ 0x5_41f7),
+            is_away: false,
+            notes: BTreeMap::new(),
+            written: Vec::new(),
+            undone: Vec::new(),
+        }
     }
 
     /// Now and then writes a note through `commit`, and checks every list. There are few people and few words, so that
     /// many are requests which have been made before.
     pub fn work(&mut self, state: &mut State, commit: impl FnOnce(&mut State, Command) -> Outcome) -> Result<()> {
-        if self.rng.u32(0..ODDS) > 0 {
+        if self.is_away || self.rng.u32(0..ODDS) > 0 {
             return Ok(());
         }
         let newest = Vec::from_iter(state.excursions().newest_first(None, false).take(NEWEST).map(|it| it.0));
@@ -44,15 +53,20 @@ impl Shift {
         // Roots' clocks differ, so a note's time says nothing of its place.
         let time: Time = first.start + self.rng.i64(0..100_000);
         let is_same = |it: &Acknowledgement| it.by == by && it.note == note;
+        self.check(state)?;
+        self.notes = listed(state);
+        let mut new = Vec::new();
         for &id in &ids {
             let list = self.notes.entry(id).or_default();
             if !list.iter().any(is_same) {
                 list.push(Acknowledgement { by: by.into(), at: time, note: note.into() });
-                self.past.push((id, list.clone()));
+                new.extend(list.last().map(|note| (id, note.clone())));
             }
         }
         let change = Change::Acknowledge { ids, note: note.into() };
         let outcome = commit(state, Command::Admin { who: by.into(), time, change });
+        let head = (!state.is_gathering()).then(|| state.history().head());
+        self.written.extend(new.into_iter().map(|(id, note)| (id, note, head)));
         let kept = self.notes[&first].iter().find(|it| is_same(it)).cloned().map(Outcome::Acknowledged);
         ensure!(Some(&outcome) == kept.as_ref(), "a note has the wrong reply: {outcome:?}");
         self.check(state)
@@ -60,7 +74,16 @@ impl Shift {
 
     pub fn check(&self, state: &State) -> Result<()> {
         let (listed, record) = (listed(state), state.excursions());
-        ensure!(listed == self.notes, "the notes are not those that were written: {listed:?}, not {:?}", self.notes);
+        let is_same = self.without_undone(&listed).eq(self.without_undone(&self.notes));
+        ensure!(is_same, "the notes are not those that were written: {listed:?}, not {:?}", self.notes);
+        for (id, note, head) in &self.undone {
+            let times = listed.get(id).into_iter().flatten().filter(|it| it.repeats(note)).count();
+            let is_due = head.is_some_and(|head| state.history().has(head)) && record.get(*id).is_some();
+            ensure!(
+                times == 1 || times == 0 && !is_due,
+                "a note has not outlived a restore: {note:?} is listed {times} times"
+            );
+        }
         let unexplained = || record.newest_first(None, false).filter(|(_, it)| !it.is_explained);
         ensure!(unexplained().all(|(_, it)| it.is_waiting() || it.acknowledged().is_some()), "no note is asked for");
         let waiting = unexplained().filter(|(_, it)| it.is_waiting()).count();
@@ -68,11 +91,21 @@ impl Shift {
         Ok(())
     }
 
-    /// The notes that were written after a backup are gone with its restore.
+    /// Those come back one by one, as their excursions do.
+    fn without_undone<'a>(
+        &self,
+        notes: &'a BTreeMap<ExcursionId, Vec<Acknowledgement>>,
+    ) -> impl Iterator<Item = (ExcursionId, &'a Acknowledgement)> {
+        let all = notes.iter().flat_map(|(&id, list)| list.iter().map(move |note| (id, note)));
+        all.filter(|(id, note)| !self.undone.iter().any(|it| it.0.depot == id.depot && it.1 == **note))
+    }
+
     pub fn restored(&mut self, state: &State) -> Result<()> {
         self.notes = listed(state);
-        let invented = self.notes.iter().find(|&now| !self.past.iter().any(|(id, list)| (id, list) == now));
-        ensure!(invented.is_none(), "a restore has brought back notes that never stood: {invented:?}");
+        let invented = self.notes.values().flatten().find(|&note| !self.written.iter().any(|it| it.1 == *note));
+        ensure!(invented.is_none(), "a restore has brought back a note that never stood: {invented:?}");
+        let is_listed = |id, note| self.notes.get(id).is_some_and(|list: &Vec<_>| list.contains(note));
+        self.undone = self.written.iter().filter(|(id, note, _)| !is_listed(id, note)).cloned().collect();
         Ok(())
     }
 }

@@ -159,10 +159,6 @@ impl Oracle {
         names(self).starts_with(&names(backup))
     }
 
-    pub fn is_rolling_forward(&self) -> bool {
-        !self.undone.is_empty()
-    }
-
     /// Whether a node has joined the fleet after this version.
     pub fn has_grown_since(&self, version: Version) -> bool {
         let size = |roster: &Roster| roster.hubs.len() + roster.depots.len();

@@ -8,7 +8,7 @@ import { html } from "../vendor/htm-preact.js";
 import { Badge, Card, More, Table } from "./parts.js";
 
 const MOST_LISTED = 200;
-const WARNINGS = ["possibly_breached", "too_late", "silent", "rejecting", "only_late", "pending", "hub_throttled", "hub_bypassed", "root_fault", "expiring", "archive_behind", "hub_disk", "copy_behind", "clock", "catalog"];
+const WARNINGS = ["possibly_breached", "too_late", "silent", "rejecting", "only_late", "pending", "hub_throttled", "hub_bypassed", "root_fault", "expiring", "archive_behind", "hub_disk", "copy_behind", "clock"];
 
 const tone = ({ kind }) => (WARNINGS.includes(kind) ? "warn" : "bad");
 const title = ({ kind }) => (kind === "possibly_breached" ? "possibly" : kind.replaceAll("_", " "));

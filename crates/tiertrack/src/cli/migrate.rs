@@ -27,7 +27,7 @@ pub struct Args {
     tokens: backup::TokenArgs,
     // Ends a 503 that would otherwise last until the last depot is back. Off because coverage then moves back for the depots
     // that are still away. Turn it on when one of them cannot be upgraded or reached soon. See journal/migrating-a-folder.md.
-    /// Let coverage move back to a root's last snapshot, and wait for no depot. With no PATH, tell that to running roots.
+    /// Let coverage move back to a root's last snapshot, and wait for no depot. With no PATH, end the wait of running roots, after a restore too.
     #[arg(long, conflicts_with = "name")]
     call_it_a_restore: bool,
     #[command(flatten)]
@@ -38,9 +38,15 @@ pub fn run(Args { path, name, data, tls, tokens, client, call_it_a_restore }: Ar
     let Some(path) = path else { return stop_waiting(&client) };
     let is_folder = path.metadata().with_context(|| format!("cannot read {}", path.display()))?.is_dir();
     match (is_folder, name.zip(data).zip(tls)) {
-        (false, Some(((name, data), tls))) => {
-            backup::restore(backup::RestoreArgs { file: path, name, data, tls, tokens })
-        }
+        (false, Some(((name, data), tls))) => backup::restore(backup::RestoreArgs {
+            file: path,
+            name,
+            data,
+            tls,
+            let_coverage_go_back: false,
+            is_upgrade: true,
+            tokens,
+        }),
         (false, None) => bail!("a backup needs --name, --data and --tls, for the root that is to hold it"),
         (true, Some(_)) => bail!("a folder is converted where it is, so leave out --name, --data and --tls"),
         (true, None) => convert_folder(&path, call_it_a_restore),

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use tiertrack_protocol::answers::AuditEntry;
-use tiertrack_query::Problems;
+use tiertrack_query::{Problems, Time};
 
 use super::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord};
 use crate::{Outcome, State};
@@ -33,6 +32,10 @@ impl Excursion {
 impl ExcursionRecord {
     pub(super) fn add_note(&mut self, id: ExcursionId, given: Arc<Acknowledgement>) {
         self.recounting(id, |it| it.acknowledgements = it.acknowledgements.iter().cloned().chain([given]).collect());
+    }
+
+    pub(super) fn note_repeat(&mut self, id: ExcursionId, at: Time) {
+        self.recounting(id, |it| it.alerts.repeated_at = it.alerts.repeated_at.max(Some(at)));
     }
 
     /// For one that may have been on its way while later ones were written.
@@ -66,14 +69,11 @@ impl State {
         }
         let is_changed =
             |id: &&ExcursionId| new.contains(id) || record.get(**id).is_some_and(|it| !it.is_acknowledged());
-        let titles = ids.iter().unique().filter(is_changed).map(|&id| self.title_of(id)).join(", ");
-        if !titles.is_empty() {
-            let what = format!("acknowledged {titles}: {}", given.note);
-            self.access.record(AuditEntry { time: given.at, who: given.by.clone(), what });
+        let changed = Vec::from_iter(ids.iter().unique().filter(is_changed).copied());
+        if !changed.is_empty() {
+            self.record_note(&changed, &given);
         }
-        for &id in ids.iter().filter(|id| !new.contains(id)) {
-            self.excursions.recounting(id, |it| it.alerts.repeated_at = it.alerts.repeated_at.max(Some(given.at)));
-        }
+        ids.iter().filter(|id| !new.contains(id)).for_each(|&id| self.excursions.note_repeat(id, given.at));
         let given = Arc::new(given);
         new.into_iter().for_each(|id| self.excursions.add_note(id, given.clone()));
         Outcome::Acknowledged(kept)

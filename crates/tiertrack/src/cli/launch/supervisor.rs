@@ -21,6 +21,8 @@ use crate::pki::Role;
 const HEAD_START: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(25);
 const REMINDER: Duration = Duration::from_secs(15);
+/// How long roots that have been migrated or restored are given to answer. After that, an operator needs their address and token.
+const CATCH_UP: Duration = Duration::from_secs(45);
 /// Between SIGTERM and SIGKILL.
 const GRACE: Duration = Duration::from_secs(5);
 const LOG_LINES_SHOWN: usize = 10;
@@ -42,8 +44,7 @@ impl Supervisor {
     pub async fn start_all(&mut self) -> anyhow::Result<()> {
         let (mut starting, mut unready) = (Vec::new(), Vec::new());
         for role in [Role::Root, Role::Hub, Role::Depot] {
-            // Roots that have been migrated cannot be ready before the depots are.
-            self.await_ready(&mut starting, HEAD_START, |why| why.contains(CATCHING_UP)).await?;
+            self.await_ready(&mut starting, HEAD_START, |_| true).await?;
             for index in 0..self.nodes.len() {
                 if self.nodes[index].role == role {
                     self.start(index)?;
@@ -53,16 +54,22 @@ impl Supervisor {
             }
         }
         loop {
-            self.await_ready(&mut unready, REMINDER, |_| false).await?;
-            let Some(&last) = unready.last() else { return Ok(()) };
+            self.await_ready(&mut unready, REMINDER, |_| true).await?;
+            let Some(&last) = unready.last() else { break };
             // The others may be waiting only for the roots.
             for index in unready.iter().copied().filter(|&it| it == last || self.nodes[it].role == Role::Root) {
                 let Node { name, log, http, .. } = &self.nodes[index];
-                if let Some(why) = unreadiness(http.clone()).await {
+                if let Err(why) = readiness(http.clone()).await {
                     tracing::info!("still waiting for {name} at {http}: {why}; its log is {}", log.display());
                 }
             }
         }
+        let mut roots = Vec::from_iter((0..self.nodes.len()).filter(|&it| self.nodes[it].role == Role::Root));
+        self.await_ready(&mut roots, CATCH_UP, |said| !said.contains(CATCHING_UP)).await?;
+        if !roots.is_empty() {
+            tracing::warn!("{CATCHING_UP}; `tiertrack status` names them");
+        }
+        Ok(())
     }
 
     /// Starts one node that is not running.
@@ -130,13 +137,13 @@ impl Supervisor {
         &mut self,
         unready: &mut Vec<usize>,
         patience: Duration,
-        is_excused: fn(String) -> bool,
+        will_do: fn(String) -> bool,
     ) -> anyhow::Result<()> {
         let deadline = Instant::now() + patience;
         while let Some(&index) = unready.last().filter(|_| Instant::now() < deadline) {
             let url = self.nodes[index].http.clone();
             let probe = async {
-                let ready = unreadiness(url).await.is_none_or(is_excused);
+                let ready = readiness(url).await.is_ok_and(will_do);
                 if !ready {
                     sleep(POLL).await;
                 }
@@ -153,10 +160,9 @@ impl Supervisor {
     }
 }
 
-/// Why the node at this URL is not ready, unless it is.
-async fn unreadiness(url: String) -> Option<String> {
-    let probe = spawn_blocking(move || Client::new(&url, "").stream("/-/ready").err().map(|error| error.to_string()));
-    probe.await.unwrap_or_else(|error| Some(error.to_string()))
+/// What the node at this URL says if it is ready, or why it is not.
+async fn readiness(url: String) -> anyhow::Result<String> {
+    spawn_blocking(move || Ok(std::io::read_to_string(Client::new(&url, "").stream("/-/ready")?)?)).await?
 }
 
 fn spawn(node: &Node) -> anyhow::Result<tokio::process::Child> {

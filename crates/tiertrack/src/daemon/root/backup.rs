@@ -46,6 +46,14 @@ pub struct RestoreArgs {
     /// That root's --tls folder.
     #[arg(long, value_name = "DIR")]
     pub tls: PathBuf,
+    // Gives answers at once, where they would wait for the last depot. Off because they then cover less than they had, and windows
+    // that were settled are open again. Turn it on when some depot is known to be away for long. See journal/restores-wait.md.
+    /// Answer at once, from the backup's coverage. Without this, answers get 503 until every depot has reported again.
+    #[arg(long)]
+    pub let_coverage_go_back: bool,
+    /// The backup was taken once coverage stood still, just before the roots were stopped.
+    #[arg(skip)]
+    pub is_upgrade: bool,
     #[command(flatten)]
     pub tokens: TokenArgs,
 }
@@ -59,7 +67,7 @@ pub struct TokenArgs {
     // Keeps the backup's tokens working, so that none has to be handed out again. That gain was not measured. Off
     // because a token that was revoked since would work again. Turn it on when the record is gone and you know that
     // none was. See journal/bugs/restore-revives-revoked.md.
-    /// If --tls has no history of the catalog, take it that no token has been revoked since the backup.
+    /// Take it that no token has been revoked since the backup, but for those in the history that --tls has, if any.
     #[arg(long)]
     trust_backup: bool,
 }
@@ -70,10 +78,18 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let backup = fs::read(&args.file).with_context(unusable)?;
     let mut state = open(&backup).with_context(unusable)?;
     state.branch(rand::random());
+    if args.is_upgrade {
+        state.note_upgrade();
+    } else if !args.let_coverage_go_back {
+        state.await_reports();
+    }
     let snapshot = &backup[HEADING.len() + 32..];
     let (revoked, has_record) = roll_forward(&mut state, snapshot, &args.tls)?;
     let needs_record = tiertrack_migrate::root::recorded_revocations(snapshot);
     let (admin, notes) = keep_revoked(&mut state, &args, revoked, (has_record, needs_record))?;
+    if has_record && !args.is_upgrade && !args.tokens.trust_backup {
+        state.rely_on(&args.name);
+    }
     let (version, state) = (state.version(), state.snapshot());
     let rollback_marker = super::rollback_marker(&args.tls);
     let existing = Existing::in_folder(&args.data);

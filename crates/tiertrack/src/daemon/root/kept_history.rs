@@ -23,6 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct KeptHistory {
     tls: PathBuf,
+    /// A root that has none has missed no change.
+    has_peers: bool,
     file: Arc<Mutex<Kept>>,
     /// The state has been given all that it can take of the file.
     is_offered: watch::Sender<bool>,
@@ -36,11 +38,12 @@ struct Kept {
 }
 
 impl KeptHistory {
-    pub fn open(tls: &Path) -> KeptHistory {
+    pub fn open(tls: &Path, has_peers: bool) -> KeptHistory {
         let (file, found) = HistoryFile::open(tls);
         let kept = Kept { file, head: head_of(found.whole()), found: Some(found) };
         KeptHistory {
             tls: tls.to_owned(),
+            has_peers,
             is_offered: watch::Sender::new(kept.head.blocks == 0),
             file: Mutex::new(kept).into(),
         }
@@ -69,11 +72,27 @@ impl Root {
         }
     }
 
+    /// Fails while a token may have been revoked without the restored root having heard.
+    pub(super) async fn know_revocations(&self) -> Result<(), ApiError> {
+        match self.history.has_peers && self.glance(|state| state.sole_witness().is_some()).await {
+            true => Err(ApiError::unavailable(
+                "the restored root may have missed a revocation, so it takes no token until it has heard a hub or another root. If \
+                 none is left, restore again with --trust-backup",
+            )),
+            false => Ok(()),
+        }
+    }
+
     /// Brings the file up to date with this root's state, unless it cannot for now.
     pub(super) async fn save_history(&self) {
         let mut kept = self.history.file.clone().lock_owned().await;
         if let Some(found) = &kept.found {
             if !self.glance(State::is_founded).await || self.offer(found).await.is_err() {
+                return;
+            }
+            let name = self.name.clone();
+            let is_awaited = self.glance(move |state| state.sole_witness().is_some_and(|it| *it != *name)).await;
+            if is_awaited && kept.head.blocks > 0 && self.commit(Command::History(Vec::new())).await.is_err() {
                 return;
             }
             kept.found = None;

@@ -203,7 +203,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     });
     let ((inquire, inquirers), (receive, receipts)) = (mpsc::channel(1), watch::channel(None));
     let registrar = Registrar { identity: dialer.identity.clone(), life: args.certificate_life };
-    let history = kept_history::KeptHistory::open(&args.node.tls);
+    let history = kept_history::KeptHistory::open(&args.node.tls, !args.peers.is_empty());
     let (root, outputs) = (
         Root::new(args.node.name, group.clone(), clock, shared_status.leaders.clone(), inquire, registrar, history),
         group.outputs(),

@@ -65,6 +65,15 @@ impl Root {
         change: Change,
         only_if: Precondition,
     ) -> Result<Outcome, ApiError> {
+        let outcome = self.commit_change(who, change, only_if).await?;
+        // A root that has confirmed a change can restore it, though it stops before any hub has heard.
+        if self.catches_up().await {
+            self.save_history().await;
+        }
+        Ok(outcome)
+    }
+
+    async fn commit_change(&self, who: &Author, change: Change, only_if: Precondition) -> Result<Outcome, ApiError> {
         let limit = match change {
             // These compile nothing, and a revocation must not wait for the thief's own changes.
             Change::CreateToken { .. }

@@ -223,7 +223,9 @@ fn restore(network: &mut Network) {
 fn restore_from(network: &mut Network, backup: &str) {
     network.wipe("r1");
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
-    succeeded(network.cli("r1", &["restore", backup, "--name", "r1", "--data", data, "--tls", tls]));
+    succeeded(
+        network.cli("r1", &["restore", backup, "--name", "r1", "--data", data, "--tls", tls, "--let-coverage-go-back"]),
+    );
     network.restart("r1");
 }
 

@@ -94,9 +94,9 @@ impl Upgrade {
     fn await_refusal(&self, root: &str, depots: &str) {
         eventually(&format!("{root} waits for just {depots}"), || {
             let refusal = self.network.api(root).get(ALL).expect_err("coverage has moved back").to_string();
-            refusal.contains(&format!("before the migration: {depots}.")).then_some(())
+            refusal.contains(&format!("or migration: {depots}.")).then_some(())
         });
-        assert!(!self.network.is_ready(root));
+        self.network.await_ready(root);
     }
 
     fn value_of(&self, query: &str, group: Value) -> f64 {

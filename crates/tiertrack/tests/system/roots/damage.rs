@@ -85,7 +85,10 @@ fn a_root_whose_state_differs_under_valid_checksums_rebuilds_by_itself() {
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     ROOTS.into_iter().for_each(|root| network.wipe(root));
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
-    succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
+    succeeded(
+        network
+            .cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls, "--let-coverage-go-back"]),
+    );
     ROOTS.into_iter().for_each(|root| network.restart(root));
     ROOTS.into_iter().for_each(|root| network.await_ready(root));
 

@@ -1,6 +1,7 @@
 //! Three roots lose leaders, disks and each other, while readings pour in and every root is watched.
 
 mod damage;
+mod restored_waits;
 mod revocations;
 mod rolling_forward;
 mod watch;

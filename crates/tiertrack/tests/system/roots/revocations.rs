@@ -58,14 +58,14 @@ fn a_restore_revives_no_revoked_token_or_key_and_no_invitation() {
 }
 
 /// Restores the one root that was down when a token was revoked, and starts none. Also returns that token.
-fn restore_a_root_that_missed_a_revocation() -> (Network, String) {
+fn restore_a_root_that_missed_a_revocation(also_down: &[&str]) -> (Network, String) {
     let mut network = Network::start_with(write_fleet, &["--no-sensors", "--roots", "3"]);
     let leaver = create_admin(&network, "leaver");
     until("a depot knows it", || {
         Client::new(&network.node("d1").http, &leaver).stream("/api/v1/readings?sensor=t1").is_ok()
     });
     until("a backup is taken", || network.cli("r1", &["backup", "saved"]).status.success());
-    network.kill("r1");
+    ["r1"].iter().chain(also_down).for_each(|node| network.kill(node));
     let record = network.node("r2").tls.join("history");
     let before = eventually("r2 has a record", || fs::read(&record).ok());
     until("r2 records the revocation", || {
@@ -83,7 +83,7 @@ fn restore_a_root_that_missed_a_revocation() -> (Network, String) {
 
 #[test]
 fn a_revocation_that_the_restored_root_missed_comes_back_from_the_hubs() {
-    let (mut network, leaver) = restore_a_root_that_missed_a_revocation();
+    let (mut network, leaver) = restore_a_root_that_missed_a_revocation(&[]);
     network.restart("r1");
     let heard = |status: serde_json::Value| status["awaited"] == json!([]);
     until("every hub has been heard", || network.api("r1").get("/api/v1/catalog").is_ok_and(heard));
@@ -92,7 +92,7 @@ fn a_revocation_that_the_restored_root_missed_comes_back_from_the_hubs() {
 
 #[test]
 fn a_revocation_that_the_restored_root_missed_is_made_again_by_another() {
-    let (mut network, leaver) = restore_a_root_that_missed_a_revocation();
+    let (mut network, leaver) = restore_a_root_that_missed_a_revocation(&[]);
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     ["r1", "r2"].into_iter().for_each(|root| network.restart(root));
     network.await_ready("r1");
@@ -100,11 +100,22 @@ fn a_revocation_that_the_restored_root_missed_is_made_again_by_another() {
 }
 
 #[test]
-#[should_panic(expected = "a revoked token works again")]
-fn known_issue_a_token_whose_revocation_the_restored_root_missed_works_until_another_node_is_heard() {
-    let (mut network, leaver) = restore_a_root_that_missed_a_revocation();
+fn a_restored_root_that_may_have_missed_a_revocation_takes_no_token_until_another_node_is_heard() {
+    let (mut network, leaver) = restore_a_root_that_missed_a_revocation(&[]);
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     network.restart("r1");
+    network.await_ready("r1");
+    assert_eq!(refusal(Client::new(&network.node("r1").http, &leaver).get("/api/v1/tokens")), 503);
+    network.restart("r2");
+    assert_eq!(status_for(&network, &leaver), 401);
+}
+
+#[test]
+#[should_panic(expected = "a revoked token works again")]
+fn known_issue_a_token_works_at_a_restored_root_if_the_first_hub_to_be_heard_missed_its_revocation_too() {
+    let (mut network, leaver) = restore_a_root_that_missed_a_revocation(&["h2"]);
+    network.kill("h1");
+    ["r1", "h2"].into_iter().for_each(|node| network.restart(node));
     until("r1 answers", || network.api("r1").get("/api/v1/catalog").is_ok());
     assert_eq!(status_for(&network, &leaver), 401, "a revoked token works again");
 }

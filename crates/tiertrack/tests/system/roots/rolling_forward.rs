@@ -24,7 +24,7 @@ fn apply(network: &Network, added: &[&str]) {
     network.await_source("d3", "knows the sensor", |source| source["fleet"] == version);
 }
 
-fn restore_with(network: &mut Network, options: &[&str]) {
+pub(super) fn restore_with(network: &mut Network, options: &[&str]) {
     network.wipe("r1");
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
     succeeded(
@@ -46,7 +46,7 @@ fn restore(network: &mut Network) {
     restore_with(network, &["--trust-backup"]);
 }
 
-fn awaited(network: &Network) -> Value {
+pub(super) fn awaited(network: &Network) -> Value {
     eventually("r1 answers", || network.api("r1").get("/api/v1/catalog").ok())["awaited"].take()
 }
 
@@ -266,11 +266,12 @@ fn a_depot_whose_sensor_is_in_no_history_is_held_and_then_counts_every_reading_o
     network.kill("r1");
     ["h1", "h2"].into_iter().for_each(|hub| lose_history(&mut network, hub));
     network.restart("h2");
-    restore(&mut network);
+    lose_history(&mut network, "r1");
+    restore_with(&mut network, &["--trust-backup", "--let-coverage-go-back"]);
 
-    until("d3 is held", || is_held(&network));
-    assert_eq!(awaited(&network), json!([{"hub": "h1", "differs": false}]));
+    until("only h1 is awaited", || awaited(&network) == json!([{"hub": "h1", "differs": false}]));
     succeeded(network.cli("r1", &["catalog", "give-up", "h1"]));
+    until("d3 is held", || is_held(&network));
     network.restart("h1");
     // The first gets the number that t4 has in the depot's log, and in its hub's copy.
     add(&network, "d3", &["t5", "t4"]);
@@ -315,7 +316,8 @@ fn a_deleted_querys_windows_are_read_from_a_backup_by_a_root_that_no_hub_knows()
         .iter_mut()
         .filter(|it| **it == listen)
         .for_each(|it| *it = free_address().to_string());
-    restore(&mut network);
+    lose_history(&mut network, "r1");
+    restore_with(&mut network, &["--trust-backup", "--let-coverage-go-back"]);
     let again = succeeded(network.cli("r1", &["export", "windows", "readings"]));
     assert!(again.contains(windows.lines().find(|line| line.contains(",1,")).unwrap()), "{again}, and not {windows}");
 }

@@ -1,12 +1,13 @@
-//! The signs that the roots lack part of the catalog's history.
+//! The signs that the roots lack part of the catalog's history, or of what they had covered.
 
 use tiertrack_query::Millis;
 use tiertrack_root::{State, Trouble};
 
 use super::signs::Sign;
+use crate::daemon::root::api::STOP_WAITING;
 
-/// Hubs that are running reach restored roots within a few dials.
-const AWAITED_FOR: Millis = 60_000;
+/// Nodes that are running reach restored roots within a few dials. This leaves Alertmanager half of the minute in which someone must be paged.
+const AWAITED_FOR: Millis = 20_000;
 
 pub(super) fn signs(state: &State) -> Vec<(Trouble, Sign)> {
     let depots =
@@ -21,7 +22,18 @@ pub(super) fn signs(state: &State) -> Vec<(Trouble, Sign)> {
             true => ("it holds changes of the catalog that do not follow from the roots'", 0),
             false => ("it may hold changes of the catalog from before the roots were restored", AWAITED_FOR),
         };
-        (Trouble::HistoryAwaited(hub.to_owned()), Sign::Present { reason: reason.into(), patience })
+        let reason = format!(
+            "{reason}, so no reading counts and no change can be made. If those can be done without, run `tiertrack catalog give-up {hub}`"
+        );
+        (Trouble::HistoryAwaited(hub.to_owned()), Sign::Present { reason, patience })
     });
-    held.chain(awaited).collect()
+    // No depot can report while a hub is awaited.
+    let behind = state.depots_to_catch_up().take_while(|_| !state.is_gathering()).map(|depot| {
+        let reason = format!(
+            "answers get 503 until it has sent again what was covered before the restore or upgrade. Connect it, or let its \
+             coverage move back with `{STOP_WAITING}`"
+        );
+        (Trouble::CoverageAwaited(depot.to_owned()), Sign::Present { reason, patience: AWAITED_FOR })
+    });
+    held.chain(awaited).chain(behind).collect()
 }

@@ -141,11 +141,8 @@ pub(super) async fn revoke_certificate(
     revoke(&root, &who, Change::RevokeCertificate { serial }).await
 }
 
-/// Replies once this root has also recorded it where a restore will find it, unless it cannot for now.
 async fn revoke(root: &Root, who: &Author, change: Change) -> Result<StatusCode, ApiError> {
     root.change(who, change).await?;
-    root.be_sure().await.ok();
-    root.save_history().await;
     Ok(StatusCode::NO_CONTENT)
 }
 

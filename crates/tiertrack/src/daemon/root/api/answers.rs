@@ -79,6 +79,7 @@ impl FromRequestParts<Root> for Wanted {
 
 impl Wanted {
     async fn selection(&self, root: &Root, viewer: &Viewer) -> Result<Selection, ApiError> {
+        root.be_caught_up().await?;
         let scope = viewer.scope(root).await?.map(|(_, scope)| scope);
         let depots = (!self.depot.is_empty()).then(|| self.depot.iter().cloned().collect());
         Ok(Selection {

@@ -29,17 +29,12 @@ pub struct Viewer {
 
 impl Viewer {
     async fn admit(root: &Root, hash: TokenHash, since: Instant) -> Result<Self, ApiError> {
-        let viewer = Self::identify(root, hash, since).await?;
-        root.be_caught_up().await.map(|()| viewer)
-    }
-
-    /// Unlike [`Viewer::admit`], this does not show that the root may answer.
-    pub(super) async fn identify(root: &Root, hash: TokenHash, since: Instant) -> Result<Self, ApiError> {
         Self::look_up(root, root.be_sure().await?, hash, since).await
     }
 
-    /// Nor does this show that the roots have a time.
+    /// Unlike [`Viewer::admit`], this does not show that the roots have a time.
     pub(super) async fn look_up(root: &Root, sure: Sure, hash: TokenHash, since: Instant) -> Result<Self, ApiError> {
+        root.know_revocations().await?;
         let found = root.glance(move |state| state.authorize(&hash).map(|(who, it)| (who.to_owned(), it.clone())));
         match found.await.ok_or_else(ApiError::unauthorized)? {
             (_, Token { role: Role::Send(_), .. }) => {

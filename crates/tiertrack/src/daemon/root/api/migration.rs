@@ -1,6 +1,4 @@
-//! The wait that follows a migration from a root's folder, and the one request that is served during it.
-
-use std::time::Instant;
+//! The wait for depots that follows a restore, or a migration from a root's folder.
 
 use axum::Json;
 use axum::extract::State;
@@ -8,34 +6,45 @@ use serde::Serialize;
 use tiertrack_root::Change;
 use utoipa::ToSchema;
 
-use super::{Admin, Refusal, Viewer};
+use super::{Admin, Refusal};
 use crate::daemon::root::Root;
-use crate::http::{ApiError, Bearer, hash_token};
+use crate::http::ApiError;
 
-/// What `/-/ready` says meanwhile.
-pub(crate) const CATCHING_UP: &str = "waiting for depots to catch up after a migration";
+/// What `/-/ready` adds meanwhile.
+pub(crate) const CATCHING_UP: &str = "answers are waiting for depots to catch up";
+pub(crate) const STOP_WAITING: &str = "tiertrack migrate --call-it-a-restore";
 /// Enough for a hub's worth of depots, and still a line that can be read.
 const MOST_NAMED: usize = 50;
 
 impl Root {
     /// Fails while an answer would move coverage back. Call once the root is sure.
     pub(in crate::daemon::root) async fn be_caught_up(&self) -> Result<(), ApiError> {
-        let Some(mut awaited) = self.glance(|state| state.is_catching_up().then(|| awaited(state))).await else {
-            return Ok(());
-        };
-        if awaited.is_empty() {
-            return Err(ApiError::unavailable(
-                "every depot has caught up since the migration; waiting for the last rows",
-            ));
-        }
-        let more = awaited.len().saturating_sub(MOST_NAMED);
-        awaited.truncate(MOST_NAMED);
-        awaited.extend((more > 0).then(|| format!("and {more} more")));
-        Err(ApiError::unavailable(format!(
-            "waiting for depots to send again what had been covered before the migration: {}. Upgrade and connect them, or \
-             let their coverage move back with `tiertrack migrate --call-it-a-restore`",
-            awaited.join(", ")
-        )))
+        let why = self.glance(|state| state.is_catching_up().then(|| why_no_answer(state))).await;
+        why.map_or(Ok(()), |why| Err(ApiError::unavailable(why)))
+    }
+}
+
+fn why_no_answer(state: &tiertrack_root::State) -> String {
+    let hubs = match first_few(state.awaited_hubs().map(|(hub, _)| hub)) {
+        hubs if hubs.is_empty() => hubs,
+        hubs => format!(
+            ". No depot can report until these hubs have been heard, or named with `tiertrack catalog give-up`: {hubs}"
+        ),
+    };
+    match first_few(state.depots_to_catch_up()) {
+        depots if depots.is_empty() => format!("every depot has caught up; waiting for the last rows{hubs}"),
+        depots => format!(
+            "waiting for depots to send again what had been covered before the restore or migration: {depots}. Upgrade and connect \
+             them, or let their coverage move back with `{STOP_WAITING}`{hubs}"
+        ),
+    }
+}
+
+fn first_few<'a>(mut names: impl Iterator<Item = &'a str>) -> String {
+    let named = Vec::from_iter(names.by_ref().take(MOST_NAMED)).join(", ");
+    match names.count() {
+        0 => named,
+        more => format!("{named}, and {more} more"),
     }
 }
 
@@ -49,13 +58,12 @@ pub(super) struct GivenUp {
     depots: Vec<String>,
 }
 
-/// Ends the wait for depots that follows a migration from a root's folder.
+/// Ends the wait for depots that follows a restore, or a migration from a root's folder.
 ///
-/// The roots then answer at once. Coverage moves back for the depots that have yet to catch up, as it does in a restore.
+/// The roots then answer at once. Coverage moves back for the depots that have yet to catch up.
 #[utoipa::path(post, path = "/api/v1/migration/restore",
     responses((status = 200, body = GivenUp), (status = "default", body = Refusal)))]
-pub(super) async fn call_it_a_restore(State(root): State<Root>, token: Bearer) -> Result<Json<GivenUp>, ApiError> {
-    let Admin(who) = Viewer::identify(&root, hash_token(&token.0), Instant::now()).await?.try_into()?;
+pub(super) async fn call_it_a_restore(State(root): State<Root>, Admin(who): Admin) -> Result<Json<GivenUp>, ApiError> {
     let depots = root.glance(awaited).await;
     root.change(&who, Change::CallItARestore).await?;
     Ok(Json(GivenUp { depots }))

@@ -19,11 +19,14 @@ use crate::daemon::root::memory::Pool;
 use crate::daemon::root::{Root, metrics};
 use crate::http::{self, ApiError, OPEN_METRICS};
 
-pub(super) async fn ready(State(root): State<Root>) -> Result<&'static str, ApiError> {
+pub(super) async fn ready(State(root): State<Root>) -> Result<String, ApiError> {
     root.be_sure().await?;
     // Only those who have a token may learn the depots' names.
-    root.be_caught_up().await.map_err(|_| ApiError::unavailable(super::CATCHING_UP))?;
-    root.alarm_health.judging_failure().map_or(Ok("ready\n"), |why| Err(ApiError::unavailable(why)))
+    let said = match root.be_caught_up().await {
+        Ok(()) => "ready\n".to_owned(),
+        Err(_) => format!("ready, but {}\n", super::CATCHING_UP),
+    };
+    root.alarm_health.judging_failure().map_or(Ok(said), |why| Err(ApiError::unavailable(why)))
 }
 
 /// The node's own figures for anyone, even when it is unsure. With a token, and when it is sure, the answers too.
@@ -34,6 +37,7 @@ pub(super) async fn metrics(
     viewer: Result<Viewer, ApiError>,
 ) -> Result<impl IntoResponse, ApiError> {
     let answers = match viewer {
+        Ok(_) if root.be_caught_up().await.is_err() => None,
         Ok(viewer) => Some(root.answers(viewer.sure).await?),
         Err(error) if headers.contains_key(AUTHORIZATION) && error.status != StatusCode::SERVICE_UNAVAILABLE => {
             return Err(error);

@@ -72,6 +72,7 @@ pub(super) async fn list(
     } else if search.limit > Some(MOST_LISTED) {
         return Err(ApiError::bad_request(format!("`limit` may be up to {MOST_LISTED}; use `after` for the rest")));
     }
+    root.be_caught_up().await?;
     let named = pairs.into_iter().filter(|(key, _)| key == "depot").map(|(_, name)| name).collect();
     let scope = viewer.scope(&root).await?.map(|(_, scope)| scope);
     let (reader, no_rows) = (root.clone(), Selection { queries: Some(Vec::new()), scope, ..Selection::default() });

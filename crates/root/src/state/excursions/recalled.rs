@@ -1,0 +1,118 @@
+//! What only the roots know of an excursion: their own notes, and where they cut it.
+//!
+//! Depots send the rest again after a restore or a migration. So these two are entered in the history, and wait for that.
+
+use itertools::Itertools;
+use tiertrack_protocol::Cursor;
+use tiertrack_protocol::answers::AuditEntry;
+use tiertrack_protocol::history::Act;
+use tiertrack_query::{DepotId, ExcursionEvent, RuleId, SensorNo, Time};
+
+use super::{Acknowledgement, ExcursionId};
+use crate::State;
+
+/// In order. Each waits for its excursions to be listed again.
+pub(in crate::state) type RecalledNotes = Vec<(Vec<ExcursionId>, Acknowledgement)>;
+
+impl State {
+    pub(super) fn record_note(&mut self, ids: &[ExcursionId], given: &Acknowledgement) {
+        let titles = ids.iter().map(|&id| self.title_of(id)).join(", ");
+        self.audit_note(&titles, given);
+        let excursions = ids.iter().map(|id| (id.start, id.depot, id.sensor, id.rule)).collect();
+        self.record_new(given.by.clone(), given.at, Act::Acknowledged { excursions, titles, note: given.note.clone() });
+    }
+
+    fn audit_note(&mut self, titles: &str, given: &Acknowledgement) {
+        let what = format!("acknowledged {titles}: {}", given.note);
+        self.access.record(AuditEntry { time: given.at, who: given.by.clone(), what });
+    }
+
+    /// Takes a note that earlier roots confirmed.
+    pub(in crate::state) fn recall_note(
+        &mut self,
+        excursions: Vec<(Time, DepotId, SensorNo, RuleId)>,
+        titles: &str,
+        given: Acknowledgement,
+    ) {
+        self.audit_note(titles, &given);
+        let ids = excursions.into_iter().map(|(start, depot, sensor, rule)| ExcursionId { start, depot, sensor, rule });
+        let waiting = self.attach(vec![(ids.collect(), given)], State::add_again);
+        self.catch_up.audited_notes.extend(waiting);
+    }
+
+    /// Call in the command that lists an excursion, so that one which had been taken does not page again, and at each tick.
+    pub(in crate::state) fn attach_recalled_notes(&mut self) {
+        let notes = std::mem::take(&mut self.catch_up.audited_notes);
+        self.catch_up.audited_notes = self.attach(notes, State::add_again);
+        // A migration's wait until its end, so that a note on several depots' excursions is one entry of the audit log.
+        if !self.is_catching_up() {
+            let notes = std::mem::take(&mut self.catch_up.acknowledgements);
+            self.catch_up.acknowledgements =
+                self.attach(notes, |state, ids, it| _ = state.acknowledge(ids, it.clone()));
+        }
+    }
+
+    /// Returns what must still wait.
+    fn attach(
+        &mut self,
+        mut notes: RecalledNotes,
+        add: fn(&mut State, &[ExcursionId], &Acknowledgement),
+    ) -> RecalledNotes {
+        notes.retain_mut(|(ids, given)| {
+            let mut listed = Vec::new();
+            ids.retain(|&id| self.listed_again(id, given.at).map(|found| listed.push(found)).is_none());
+            if !listed.is_empty() {
+                add(self, &listed, given);
+            }
+            !ids.is_empty()
+        });
+        notes
+    }
+
+    fn add_again(&mut self, ids: &[ExcursionId], given: &Acknowledgement) {
+        for &id in ids {
+            if self.excursions.get(id).is_some_and(|it| it.notes().any(|it| it.repeats(given))) {
+                self.excursions.note_repeat(id, given.at);
+            } else {
+                self.excursions.add_note(id, given.clone().into());
+            }
+        }
+    }
+
+    /// The excursion with this id. Once its depot has told of all that it had when the note was made, any that has the start of that run will do.
+    fn listed_again(&self, id: ExcursionId, noted_at: Time) -> Option<ExcursionId> {
+        let (record, sensors) = (&self.excursions, &self.catalog.depots.get(id.depot as usize)?.sensors);
+        let cursor = self.cursor(id.depot);
+        if record.get(id).is_some() {
+            return Some(id);
+        } else if cursor.is_restored
+            || cursor.time < noted_at
+            || cursor.looking_back.or(cursor.ending).is_some()
+            || self.is_absent(id.depot)
+        {
+            return None;
+        }
+        let own = self.catalog.rules.get(id.rule).map(|it| &it.name);
+        let rule = own.or_else(|| Some(&record.rules.get(&id.rule)?.name))?;
+        let sensor = &sensors.get(usize::from(id.sensor))?.name;
+        let numbers = (0..=SensorNo::MAX).zip(sensors).filter(|(_, it)| it.name == *sensor).map(|it| it.0);
+        let rules = record.rules.iter().filter(|(_, it)| it.name == *rule).map(|it| *it.0);
+        let namesakes = numbers.cartesian_product(rules).flat_map(|(no, rule)| record.of_track(id.depot, no, rule));
+        let has_start =
+            |it: &ExcursionId| record.get(*it).is_some_and(|run| run.extent(*it).overlaps(id.start, id.start + 1));
+        namesakes.filter(has_start).max_by_key(|it| (it.rule == id.rule, it.rule))
+    }
+
+    /// Call when a report has moved a depot's cursor on from `before`, and before its `events` are taken.
+    pub(in crate::state) fn record_fleet_shown(&mut self, depot: DepotId, before: Cursor, events: &[ExcursionEvent]) {
+        let Cursor { fleet, time: at, looking_back, .. } = self.cursor(depot);
+        if fleet == before.fleet || self.timed_ends.shown_at(depot, fleet).is_some() {
+            return;
+        }
+        let mut sensors = self.catalog.depots[depot as usize].sensors.iter();
+        let has_runs = !events.is_empty() || looking_back.is_some() || self.excursions.open_at(depot).next().is_some();
+        if has_runs && sensors.any(|it| it.is_retired_by(fleet) && !it.is_retired_by(before.fleet)) {
+            self.record_new(String::new(), self.ticked_at.unwrap_or(at), Act::FleetShown { depot, fleet, at });
+        }
+    }
+}
