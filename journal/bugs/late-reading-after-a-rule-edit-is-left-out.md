@@ -7,6 +7,6 @@ The simulator then showed that the depot's own list had the run twice.
 
 **Cause.** The old rule had ended, and saw no late reading. The new one found the run, and the roots dropped that as a repeat, with its extremes. The depot looked for repeats only while it looked back.
 
-**Still open.** The fix for [the run that was listed twice](late-reading-after-a-rule-edit-lists-a-run-twice.md) cured it, and was undone.
+**Fix.** That for [the run that was listed twice](late-reading-after-a-rule-edit-lists-a-run-twice.md).
 
-**Test.** `known_issue_a_late_reading_after_an_edit_is_left_out_of_its_excursion`.
+**Test.** `a_late_reading_after_an_edit_is_in_its_excursion`.

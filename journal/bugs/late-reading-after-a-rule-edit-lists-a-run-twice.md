@@ -18,4 +18,8 @@ A 0.4.0 log is replayed as before, since it may acknowledge the second listing.
 [A review](../runs/review-of-rule-edits-and-scope.md) broke it twice. If the edit changed `when`, a frost vanished into an acknowledged warm excursion. And a former owner saw the new owner's late value as its maximum.
 A missed page and a leak are worse than the bug, so the fix went, with the easing of the judge that it had needed.
 
-**To try next.** Keep a digest of each rule's condition with its caption, and widen only under the same one. Note the number that the reading was logged under, so that scopes hold. It is [a known issue](../../docs/known-issues/wrong/a-late-reading-after-a-rule-edit-is-left-out-or-lists-its-run-again.md).
+**Fix.** The roots keep a digest of each rule's `when` and `unless`. A run widens an excursion of another version only if the digests are the same, or if it has the very same start and end.
+Its values then count as the newest owner's. The depot has no copy of this logic, since it [takes the roots' list](../one-list-of-excursions.md).
+The judge lets a later rule move a start only under the same condition. A rule that had gone before the upgrade has no digest.
+
+**Tests.** `a_late_reading_after_an_edit_widens_its_excursion` and `a_late_run_of_another_condition_is_listed_by_itself`.

@@ -1,13 +1,12 @@
 # A run that a late reading splits off is not listed, if it is dated after a cut
 
-It is [open](../../docs/known-issues/wrong/a-run-that-a-late-reading-splits-off-after-a-cut-is-not-listed.md), and no fix has been tried.
-
 **Found by** a review of what the simulator's judges excuse.
 
 **How it showed.** The gap `SplitOffAfterCut` counted it in 3 of 3,500 seeds, and no known issue named it.
 
 **Cause.** A late reading never splits a listed excursion, so one listing stands for both runs. A cut ends it at the network's time, though it has readings that are dated later.
 
-**Fix to try.** End a cut excursion no earlier than its last reading. The depot would have to report that time.
+**Fix.** The depot already tells of the later part, which the roots merge. They now note when that had lasted its `for`, and no cut ends the excursion sooner.
+We had thought of ending every cut at the last reading. That needs a new event, and would move the end of each excursion whose rule changed in an outage.
 
-**Test.** `known_issue_a_run_that_a_late_reading_splits_off_after_a_cut_is_not_listed`.
+**Test.** `a_cut_excursion_takes_in_a_run_that_a_late_reading_has_split_off`. The judge's excuse is gone.

@@ -22,4 +22,5 @@ An older case demanded that a new rule with a `for` of 20 s list nothing for a d
 By the code, a run that 0.4.0 missed, and that still stands at the upgrade, may stay unlisted: a depot that starts takes the roots to have each run that was due by its cursor. That was not tested.
 
 **What the fix broke.** [A review](../runs/review-of-rule-edits-and-scope.md) showed that a run which 0.4.0 had missed is not listed even at its next reading, if the upgrade comes between. It is due behind the cursor, so
-the depot takes it as told. The fix stays, since the old bug missed a page at any edit and this one only at the upgrade. It is [a known issue](../../docs/known-issues/wrong/a-door-that-0.4.0-had-missed-stays-unlisted-after-the-upgrade.md).
+the depot takes it as told. Now each session's first report tells again of any open run that has no reading since its rule began, and the roots ignore one that they have.
+Such runs are few, and end at the next reading. Repeating every open run would have cost each move of a depot during a thaw. The test is `a_value_that_has_stood_since_before_its_rule_is_told_of_by_each_sessions_first_step`.

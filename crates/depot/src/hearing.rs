@@ -13,6 +13,7 @@ use tiertrack_query::{
 };
 
 use super::Depot;
+use super::former_profiles::FormerProfiles;
 use super::full_disk::{Unsaved, is_full};
 use super::numbering::Numbering;
 
@@ -48,6 +49,7 @@ impl<L: Log> Depot<L> {
                 .last_heard()
                 .is_some_and(|last| is_known(layout, last) && last.lineage == self.numbering.fingerprint)
         {
+            records.extend(self.unlogged_waits(&facts));
             let sensors = layout.sensors.len() as u32;
             records.push(Record::Heard(Heard {
                 version: layout.version.max(layout.fleet),
@@ -106,18 +108,13 @@ impl<L: Log> Depot<L> {
         self.log_heard(0).or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
     }
 
-    /// Has the rules judge each reading by whether its sensor had a period when it was logged. A change that is owed has yet to come.
+    /// Has the rules judge each reading by the profile that its sensor had when it was logged.
     pub(super) fn with_periods(&self, numbering: Arc<Numbering>) -> Arc<Numbering> {
-        let facts = self.facts();
-        let past = facts.period_changes.iter().map(|&(from, run)| (run, from - 1));
-        let owed =
-            facts.among_known(&changed_periods(&facts, &numbering.layout)).into_iter().map(|run| (run, Time::MAX));
-        let changes = past.chain(owed).flat_map(|((first, last), time)| (first..=last).map(move |no| (no, time)));
-        let changes = Vec::from_iter(changes);
-        if changes == numbering.period_changes {
+        let former = FormerProfiles::new(&self.facts(), self.former_waits(), &numbering);
+        if former == numbering.former_profiles {
             return numbering;
         }
-        Arc::unwrap_or_clone(numbering).with_period_changes(changes).into()
+        Arc::unwrap_or_clone(numbering).with_former_profiles(former).into()
     }
 
     /// Where a step from `cursor` must stop, since the root ends a rule at a cursor and more has been written since one ended.

@@ -8,6 +8,7 @@ mod drill_down;
 pub mod fetch;
 mod filling;
 mod for_gateways;
+mod former_profiles;
 mod from_copy;
 mod full_disk;
 mod hearing;
@@ -193,11 +194,10 @@ pub struct Depot<L> {
     note_replies: BTreeMap<u64, Option<(u64, Option<tiertrack_protocol::relay::Outcome>)>>,
     /// The roots' last word on claims, with the id of the message that it answers, until the daemon takes it.
     heard_claims: Option<(u64, tiertrack_protocol::claims::Claims)>,
-    /// How far the roots covered it when it last heard of a change of rules, since this start.
-    rules_came_at: Time,
-    /// The same for a welcome that told it of a rule's end, unless a hub with an older config has welcomed it since.
-    ends_came_at: Option<Time>,
-    previewed: local::Previewed,
+    /// The roots' last answer about its list of excursions, and the id of the question.
+    heard_list: Option<(u64, Box<tiertrack_protocol::lists::ListDifference>)>,
+    /// The boots and log times of the batches that have been searched for changes of `uploads_every`.
+    hearings_read: std::collections::BTreeSet<(u64, Time)>,
     former_ids: Option<local::FormerIds>,
     /// The time of a cursor from which it cannot report, and the gap that that needs.
     dead_end: Option<(Time, Gap)>,
@@ -266,9 +266,8 @@ impl<L: Log> Depot<L> {
             releasing: Releasing::default(),
             note_replies: BTreeMap::new(),
             heard_claims: None,
-            rules_came_at: Time::MAX,
-            ends_came_at: None,
-            previewed: local::Previewed::default(),
+            heard_list: None,
+            hearings_read: Default::default(),
             former_ids: None,
             dead_end: None,
             fault: None,

@@ -8,8 +8,9 @@ use tiertrack_protocol::calendar::Calendar;
 use tiertrack_protocol::message::Home;
 use tiertrack_protocol::warrant::Edition;
 use tiertrack_protocol::{DepotConfig, Now};
-use tiertrack_query::{Facts, Layout, Log, LogNumbers};
+use tiertrack_query::{Facts, FormerWait, Layout, Log, LogNumbers};
 
+use super::former_profiles::waits_to_note;
 use super::numbering::Numbering;
 use super::{Depot, hearing};
 
@@ -30,6 +31,9 @@ pub struct SavedConfig {
     /// Of the config. One that came unsigned is older than any.
     #[serde(default)]
     pub(super) edition: Edition,
+    /// Oldest first.
+    #[serde(default)]
+    pub(super) former_waits: Vec<FormerWait>,
 }
 
 impl SavedConfig {
@@ -68,6 +72,10 @@ impl<L: Log> Depot<L> {
         Ok(numbering)
     }
 
+    pub(super) fn former_waits(&self) -> &[FormerWait] {
+        self.note.as_ref().map_or(&[], |note| &note.former_waits)
+    }
+
     pub(super) fn save_note_again(&mut self) -> io::Result<()> {
         let Some(note) = &self.note else { return Ok(()) };
         self.save_note(note.config.clone(), self.numbering.clone(), note.restore_id)
@@ -92,6 +100,7 @@ impl<L: Log> Depot<L> {
             numbers: numbering.table.clone(),
             homes: self.parents.homes(),
             edition: self.trust.edition,
+            former_waits: waits_to_note(self.former_waits(), &self.numbering, &numbering, self.sealed),
         };
         if self.note.as_ref() != Some(&note) {
             self.write_or_keep(&note)?;
@@ -144,7 +153,16 @@ mod tests {
         let heard = vec![(-1, Heard { version: 0, fleet: 0, sensors: 0, lineage: 0 })];
         let (inherited, (restore_id, calendar, numbers, homes, edition)) =
             (Some(Facts { heard, ..Facts::default() }), Default::default());
-        let note = SavedConfig { config: config(&catalog), restore_id, inherited, calendar, numbers, homes, edition };
+        let note = SavedConfig {
+            config: config(&catalog),
+            former_waits: Vec::new(),
+            restore_id,
+            inherited,
+            calendar,
+            numbers,
+            homes,
+            edition,
+        };
         let mut log = MemoryLog::new();
         for time in [T, T + 1000] {
             log.append(time, 1, &[Reading { sensor: 0, time, value: 0 }]).unwrap();

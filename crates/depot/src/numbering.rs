@@ -3,12 +3,14 @@
 //! They are the catalog's, unless the log was migrated with [`LogNumbers`] of its own. The log cannot be rewritten, so each layout is then
 //! translated.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::sync::Arc;
 
 use tiertrack_protocol::Selector;
-use tiertrack_query::{Layout, LogNumbers, Relabels, Sensor, SensorNo, Time};
+use tiertrack_query::{Layout, LogNumbers, Relabels, Sensor, SensorNo};
+
+use super::former_profiles::FormerProfiles;
 
 #[derive(Clone, Default)]
 pub(super) struct Numbering {
@@ -22,8 +24,7 @@ pub(super) struct Numbering {
     /// The root's number for each of the log's, and the other way round.
     at_root: Vec<Option<SensorNo>>,
     in_log: Vec<SensorNo>,
-    /// Each last log time before a sensor gained or lost its period, oldest first.
-    pub period_changes: Vec<(SensorNo, Time)>,
+    pub former_profiles: FormerProfiles,
 }
 
 impl Numbering {
@@ -44,20 +45,21 @@ impl Numbering {
             by_name.entry(sensor.name.clone()).or_default().push(no);
         }
         let (table, fingerprint, relabels) = (table.clone(), of_root.fingerprint(), Relabels::of(&layout.sensors));
-        Ok(Numbering { layout, table, fingerprint, relabels, by_name, at_root, in_log, period_changes: Vec::new() })
+        Ok(Numbering {
+            layout,
+            table,
+            fingerprint,
+            relabels,
+            by_name,
+            at_root,
+            in_log,
+            former_profiles: Default::default(),
+        })
     }
 
-    /// Has the rules judge each reading by whether its sensor had a period when it was logged.
-    pub fn with_period_changes(mut self, period_changes: Vec<(SensorNo, Time)>) -> Numbering {
-        if period_changes != self.period_changes {
-            for monitor in &mut Arc::make_mut(&mut self.layout).monitors {
-                let sensors = HashSet::<_>::from_iter(&monitor.sensors);
-                let own = period_changes.iter().filter(|change| sensors.contains(&change.0));
-                monitor.period_changes = own.copied().collect();
-                monitor.period_changes.sort_by_key(|change| change.1);
-            }
-        }
-        Numbering { period_changes, ..self }
+    pub fn with_former_profiles(mut self, former_profiles: FormerProfiles) -> Numbering {
+        Arc::make_mut(&mut self.layout).monitors.iter_mut().for_each(|monitor| former_profiles.tell(monitor));
+        Numbering { former_profiles, ..self }
     }
 
     /// Every number that the name has had here.

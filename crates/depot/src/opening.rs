@@ -161,6 +161,7 @@ impl<L: Log> Depot<L> {
         let time = if self.log.last_time().is_some() { cursor.time } else { self.clock.at(now) - SEAL_LEASE };
         self.seal(time.max(cursor.time).max(0))?;
         self.log_heard_if_possible()?;
+        self.recall_former_waits(cursor.time)?;
 
         let numbering = self.numbering.clone();
         let evaluator = self.evaluator_at(cursor, &numbering)?;

@@ -86,7 +86,6 @@ impl<L: Log> Depot<L> {
         }
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
         self.snapshots.keep(&session.evaluator, session.cursor);
-        self.previewed.add(report.cursor, session.previewed.drain(..));
         self.begin_rest(now.mono);
         self.fault = None;
         report.lost = lost_between(&self.log.tip().facts, from.time, report.cursor.time);

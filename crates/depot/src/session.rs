@@ -54,8 +54,6 @@ pub(super) struct Session {
     pub has_looked_back: bool,
     /// Of the rules that it has yet to look back for.
     pub preview: Option<Preview>,
-    /// What that gave for the last report.
-    pub previewed: Vec<ExcursionEvent>,
     pub former_ids: Option<FormerIds>,
     restore_id: u64,
     pub owed: Owed,
@@ -114,7 +112,6 @@ impl Session {
             found: Vec::new(),
             has_looked_back: false,
             preview: None,
-            previewed: Vec::new(),
             former_ids: None,
             restore_id: welcome.restore_id,
             owed: Owed::new(cursor.filling, layout, welcome.heartbeat.may_fill),
@@ -144,7 +141,7 @@ impl Session {
 
     /// It has not, once a change of period that a full disk had put off has been logged.
     pub fn has_periods_of(&self, numbering: &Numbering) -> bool {
-        self.numbering.period_changes == numbering.period_changes
+        self.numbering.former_profiles == numbering.former_profiles
     }
 
     pub fn tuning(&self) -> Tuning {
@@ -294,8 +291,7 @@ impl Session {
         let (layout, mut found) = (&self.numbering.layout, recall(std::mem::take(&mut self.found), false));
         let mut own = recall(own, false);
         if let Some(preview) = &mut self.preview {
-            self.previewed = recall(preview.advance(log, look_back, self.evaluator.time())?, true);
-            found.extend(&self.previewed);
+            found.extend(recall(preview.advance(log, look_back, self.evaluator.time())?, true));
         }
         let ended = BTreeMap::from_iter(
             layout.monitors.iter().filter(|it| it.terms.ended.is_some()).map(|it| (it.rule, it.terms)),
@@ -312,7 +308,13 @@ impl Session {
                 && (matches!(event.stage, Stage::Cut(_)) || !self.evaluator.is_of_a_reading(log, event));
             !is_over && is_in_time(event) && !ended.get(&event.rule).is_some_and(|&terms| old.is_past_end_of(terms))
         };
-        [&mut found, &mut own].into_iter().for_each(|events| events.retain(is_due));
+        for events in [&mut found, &mut own] {
+            for event in std::mem::take(events) {
+                if is_due(&event) && !self.evaluator.is_refuted(log, layout, &event)? {
+                    events.push(event);
+                }
+            }
+        }
         if old.looking_back.is_some() {
             found = as_repeatable(found, |event| (event.rule, self.evaluator.owner_of(layout, event)));
         }
@@ -337,7 +339,7 @@ impl Session {
     ) -> io::Result<DepotReport> {
         let layout = self.numbering.layout.clone();
         let (old, measures) = (self.cursor, &layout.measures);
-        let events = self.evaluator.events_of_new_fleet(old.fleet);
+        let events = self.evaluator.events_to_repeat(old.fleet, !self.has_reported);
         if let Some(first) = self.look_back_for {
             self.preview.get_or_insert_with(|| Preview::new(&self.evaluator, &layout, first - 1));
         }

@@ -59,14 +59,6 @@ impl<L: Log> Depot<L> {
         }
         // Restored roots cover less than they had confirmed.
         self.confirmed = self.confirmed.min(cursor.time);
-        self.previewed.welcomed(cursor);
-        if own.as_ref().is_some_and(|own| own.layout.site.rules.last() != config.layout.site.rules.last()) {
-            self.rules_came_at = cursor.time;
-        }
-        let order = own.as_ref().map(|own| own.layout.last_to_be_heard().cmp(&config.layout.last_to_be_heard()));
-        if let Some(order) = order.filter(|it| it.is_ne()) {
-            self.ends_came_at = order.is_lt().then_some(cursor.time);
-        }
         // Restored roots may have given its fleet's version to another.
         let is_news = |own: &Layout| {
             own.fleet != config.layout.fleet || own.last_to_be_heard() < config.layout.last_to_be_heard()

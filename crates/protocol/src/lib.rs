@@ -28,6 +28,7 @@ pub mod history;
 pub mod inquiry;
 pub mod intervals;
 pub mod io;
+pub mod lists;
 pub mod maintenance;
 pub mod message;
 pub mod notes;

@@ -9,6 +9,7 @@ pub use tiertrack_series::Point;
 use tiertrack_series::{Decoder, Encoder};
 
 use crate::claims::{self, Claims};
+use crate::lists::{ListDifference, ListDigests};
 use crate::notes::DepotNote;
 use crate::{Cursor, END_OF_TIME};
 
@@ -34,9 +35,14 @@ pub enum Body {
     /// For the root too. It answers with the claims that stand for these sensors.
     Claim(Claims),
     /// Asks the root for the claims of the depot's next sensors, in order of name.
-    WantClaims { after: String },
+    WantClaims {
+        after: String,
+    },
     /// Its answer to either, as far as that fits.
     Claims(Claims),
+    /// Asks the root where its list of the depot's excursions differs from the depot's own.
+    Compare(ListDigests),
+    Listed(Box<ListDifference>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,7 +90,7 @@ impl Relayed {
     }
 
     pub fn is_reply(&self) -> bool {
-        matches!(self.body, Body::Reply(_) | Body::Claims(_))
+        matches!(self.body, Body::Reply(_) | Body::Claims(_) | Body::Listed(_))
     }
 
     /// In bytes, roughly.
@@ -94,6 +100,9 @@ impl Relayed {
             Body::Reply(runs) => runs.len(),
             Body::Claim(all) | Body::Claims(all) => all.iter().map(claims::size).sum(),
             Body::WantClaims { after } => after.len(),
+            Body::Compare(digests) => 20 * (1 + digests.parts.len()),
+            // It only ever comes down, and one that a depot sends is too large to pass on.
+            Body::Listed(_) => Parcel::MOST_BYTES + 1,
             // The very longest goes alone.
             Body::Note(note) => note.size().min(Parcel::MOST_BYTES),
         }

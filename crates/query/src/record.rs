@@ -82,6 +82,8 @@ pub enum Record {
     Reset { at: Time, noticed_at: Time },
     /// In a migrated log, it keeps the place of a reading that did not count.
     Void,
+    /// These sensors have had another `uploads_every`. It goes with a `Heard`, by which it is found again.
+    FormerWaits(Vec<crate::FormerWait>),
 }
 
 /// Why a reading is pending.

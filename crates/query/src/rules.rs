@@ -124,9 +124,26 @@ pub struct Monitor {
     /// Each last log time before one of them gained or lost its period, oldest first. Only their depot knows these.
     #[serde(skip)]
     pub period_changes: Vec<(SensorNo, Time)>,
+    /// The same of `uploads_every`, in order.
+    #[serde(skip)]
+    pub former_waits: Vec<FormerWait>,
+}
+
+/// The `uploads_every` that a sensor had up to a log time, and no longer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FormerWait {
+    pub sensor: SensorNo,
+    pub until: Time,
+    pub uploads_every: Option<Millis>,
 }
 
 impl Monitor {
+    /// Oldest first.
+    pub fn former_waits_of(&self, sensor: SensorNo) -> &[FormerWait] {
+        let from = &self.former_waits[self.former_waits.partition_point(|it| it.sensor < sensor)..];
+        &from[..from.partition_point(|it| it.sensor == sensor)]
+    }
+
     /// Whether a sensor had a period at any log time from `from` to `to`.
     pub fn has_period(&self, sensor: SensorNo, from: Time, to: Time) -> bool {
         let later = &self.period_changes[self.period_changes.partition_point(|it| it.1 < from)..];
@@ -394,7 +411,7 @@ impl<'a> MonitorCompiler<'a> {
                 }) {
                     Some((_, monitor)) => monitor.sensors.push(sensor),
                     None => {
-                        let (sensors, period_changes) = (vec![sensor], Vec::new());
+                        let (sensors, (period_changes, former_waits)) = (vec![sensor], Default::default());
                         monitors.push(Monitor {
                             rule,
                             terms,
@@ -403,6 +420,7 @@ impl<'a> MonitorCompiler<'a> {
                             uploads_every,
                             sensors,
                             period_changes,
+                            former_waits,
                         });
                     }
                 }

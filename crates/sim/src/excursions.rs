@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use tiertrack_query::{DepotId, Millis, RuleId, RuleTerms, Time, Version};
 use tiertrack_root::{Excursion, State};
 
-use self::disorder::{Listing, Shown};
+use self::disorder::{Heirs, Listing, Shown};
 pub use self::rule::Rule;
 use super::clock::Instant;
 use super::gap::Gaps;
@@ -246,11 +246,6 @@ impl Excursions {
         twins
     }
 
-    /// How far a depot was covered when it first reported under a rule that the network was not founded with.
-    pub fn start_of_rule(&self, rule: RuleId, depot: usize) -> Option<Time> {
-        self.rulings.get(rule as usize).filter(|it| it.shown_since.is_some())?.trails.get(depot)?.heard_at
-    }
-
     /// Where a rule has ended in a depot's log.
     pub fn end_of_rule(&self, rule: RuleId, depot: usize) -> Option<Time> {
         self.rulings.get(rule as usize)?.trails.get(depot)?.until
@@ -285,11 +280,17 @@ impl Excursions {
             }
             let twins =
                 Vec::from_iter((0..listed.len()).map(|no| self.twins(no, &listed, &scene.roster.depots[depot])));
+            let rules = Vec::from_iter(self.rulings.iter().map(|it| (it.name.clone(), it.rule.condition.clone())));
             for (((ruling, listed), twins), id) in self.rulings.iter_mut().zip(listed).zip(&twins).zip(0..) {
                 ruling.trails.resize_with(depots.max(ruling.trails.len()), Trail::default);
+                let mut heirs = rules[id as usize + 1..].iter().filter(|it| it.0 == ruling.name).peekable();
+                let heirs = Heirs {
+                    exist: heirs.peek().is_some(),
+                    share_condition: heirs.any(|it| it.1 == ruling.rule.condition),
+                };
                 let outcome = ruling.place(id, depot, state, scene).and_then(|()| ruling.follow(depot, cursor, scene));
                 let outcome = outcome.and_then(|()| {
-                    ruling.judge(depot, (listed, twins), scene, &mut self.tallies[depot], &mut self.gaps)
+                    ruling.judge(depot, (listed, twins, heirs), scene, &mut self.tallies[depot], &mut self.gaps)
                 });
                 outcome.with_context(|| {
                     format!("d{depot}, {:?} from {:?} to {:?}", ruling.rule.text(), ruling.since, ruling.until)
@@ -320,11 +321,13 @@ impl Ruling {
                     cursor.is_past_end_of(terms).then(|| truth.end_of(terms, trail.covered_to, end.cursors_reported));
                 end.check_step(scene.now, truth, until.unwrap_or(truth.covered_to))?;
                 if let Some(until) = until {
-                    // No period confirms anything once the log has heard that its sensor is retired.
+                    // No period confirms anything before the log has heard of its sensor, or once it has heard that that is retired.
                     let last = truth.log.iter().rfind(|it| it.0 < until).and_then(|it| truth.events.written.get(it.1));
                     let (fleet, sensors) = (last.map_or(0, |line| line.fleet), &scene.roster.depots[depot].sensors);
                     let works = |&no: &u16| {
-                        sensors.get(usize::from(no)).and_then(|it| it.retired_in).is_none_or(|it| it > fleet)
+                        let is_in_fleet =
+                            |it: &Sensor| it.added <= Some(fleet) && it.retired_in.is_none_or(|it| it > fleet);
+                        sensors.get(usize::from(no)).is_none_or(is_in_fleet)
                     };
                     end.check_place(truth, until, own.any(|it| it.is_periodic && it.sensors.iter().any(works)))?;
                 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use tiertrack_query::{Extent, Millis, Profile, RuleText, SensorNo, Time, UnlessText};
+use tiertrack_query::{Millis, Profile, RuleText, SensorNo, Time, UnlessText};
 
 use crate::clock::EPOCH;
 use crate::excursions::Rule;
@@ -104,15 +104,6 @@ impl World {
         let profiles = sensor.profiles.iter().map(|it| it.1).chain([sensor.profile_in(sensor.added.unwrap_or(0))]);
         let wait = profiles.filter_map(|it| it.uploads_every).max().map_or(0, |wait| wait + SILENT_AFTER);
         self.oracle.truths[depot].covered_to.min(EPOCH + self.now) - wait
-    }
-
-    /// Whether the covered readings explain all of an excursion.
-    pub fn is_truly_explained(&self, depot: usize, sensor: SensorNo, Extent { start, end, .. }: Extent) -> bool {
-        let (entry, truth) = (&self.oracle.roster.depots[depot], &self.oracle.truths[depot]);
-        self.plan.unless.as_ref().is_some_and(|unless| {
-            let spells = unless.spells(&entry.sensors[usize::from(sensor)].labels, entry, truth, truth.covered_to);
-            unless.until(&spells, start) >= end.or(Some(self.heard_to(depot, sensor)))
-        })
     }
 
     /// Call once the oracle has followed the last command.

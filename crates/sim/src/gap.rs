@@ -13,9 +13,6 @@ pub enum Gap {
     /// A depot was covered past what confirms an excursion, and had yet to read the part of it from before its rule:
     /// `known_issue_a_depot_that_is_slow_to_read_a_rules_for_is_covered_past_an_excursion_that_is_not_listed`
     ListedLate,
-    /// A late reading split a run, and the later part is dated after the cut that ends its excursion, so nothing listed overlaps that part:
-    /// `known_issue_a_run_that_a_late_reading_splits_off_after_a_cut_is_not_listed`
-    SplitOffAfterCut,
     /// A current depot's `copied_to` trailed, because the hub with the second copy is far away or their link is poor:
     /// `known_issue_copied_to_trails_between_hubs_that_are_far_apart`
     CopiedToTrails,

@@ -149,43 +149,16 @@ impl World {
         let mut theirs = Vec::from_iter(theirs.map(|(id, _)| (name_of(id.sensor), &record.rule(id.rule).name)));
         [&mut ours, &mut theirs].into_iter().for_each(|all| all.sort());
         ensure!(ours == theirs, "a depot and the roots differ on what is open: {ours:?}, not {theirs:?}");
-        for (text, (id, it)) in at_root.iter().filter(|(_, it)| it.1.end.is_none()) {
-            // See `known_issue_a_rebuilt_depot_gives_a_run_from_before_its_rule_another_id`.
-            let is_older = Some(it.start(*id)) <= self.oracle.excursions.start_of_rule(id.rule, depot);
-            let is_ours = listing.excursions().any(|it| it.id == *text && it.extent.end.is_none());
-            ensure!(is_ours || is_older, "an open excursion has another id at its depot: {text}");
-        }
-        let events = &self.oracle.truths[depot].events;
-        for ours in listing.excursions().filter(|it| !it.extent.is_cut) {
-            let is_alike = |(id, it): &&(ExcursionId, &Excursion)| {
-                (name_of(id.sensor), &record.rule(id.rule).name) == (name_of(ours.sensor), &ours.rule.name)
-                    && (it.start(*id), it.end) == (ours.extent.start, ours.extent.end)
-            };
-            let Some((_, theirs)) = at_root.values().find(is_alike).filter(|it| it.1.is_explained != ours.is_explained)
-            else {
-                continue;
-            };
-            // Log that was lacking may have cost either of them an explanation, and can have given neither a false one.
-            let has_lacked_log = events.trimmed_to.is_some() || events.disk_faults > 0;
-            ensure!(
-                has_lacked_log && (theirs.is_explained || self.is_truly_explained(depot, ours.sensor, ours.extent)),
-                "a depot and the roots differ on what is explained: {:?}, {theirs:?}",
-                ours.extent
-            );
-        }
 
-        if self.has_seen_it_all(depot) {
-            // What a rule's end cuts depends on which of its changes the depot had reported under.
-            let shown = |id, it: Extent| (!it.is_cut).then_some((id, (it.start, it.end.map(|end| (end, it.extremes)))));
-            // A depot's retirement cuts what the roots have open, whatever it has logged and not yet reported.
-            let was_retired = self.oracle.truths[depot].events.was_retired;
-            let is_cut = |id: &String| was_retired && at_root.get(id).is_some_and(|it| it.1.is_cut);
-            let ours = listing.excursions().filter(|it| it.extent.end.is_none() || !is_cut(&it.id));
-            let ours = BTreeMap::from_iter(ours.filter_map(|it| shown(&it.id, it.extent)));
-            let theirs = BTreeMap::from_iter(at_root.iter().filter_map(|(text, (id, it))| shown(text, it.extent(*id))));
-            if let Some(id) = ours.keys().chain(theirs.keys()).find(|&id| ours.get(id) != theirs.get(id)) {
-                bail!("a depot's list is not the roots': {id} is {:?}, not {:?}", ours.get(id), theirs.get(id));
-            }
+        // An open excursion's extremes reach the roots only now and then.
+        let shown =
+            |it: Extent, is_explained| (it.start, it.end.map(|end| (end, it.is_cut, it.extremes)), is_explained);
+        let ours = BTreeMap::from_iter(listing.excursions().map(|it| (&it.id, shown(it.extent, it.is_explained))));
+        let theirs = at_root.iter().map(|(text, (id, it))| (text, shown(it.extent(*id), it.is_explained)));
+        let theirs = BTreeMap::from_iter(theirs);
+        ensure!(ours.len() == listing.excursions().count(), "a depot has two excursions under one id");
+        if let Some(id) = ours.keys().chain(theirs.keys()).find(|&id| ours.get(id) != theirs.get(id)) {
+            bail!("a depot's list is not the roots': {id} is {:?}, not {:?}", ours.get(id), theirs.get(id));
         }
         for Promised { id, sensor, rule, start, by, words } in &site.log().side_files.promised {
             let is_it = |it: &&Acknowledgement| (&it.by, &it.note) == (by, words);
@@ -208,11 +181,5 @@ impl World {
             ensure!(is_kept, "a depot has lost a note: on {id}");
         }
         Ok(())
-    }
-
-    /// Whether this one disk has followed the whole log, so that it must list just what the roots do.
-    fn has_seen_it_all(&self, depot: usize) -> bool {
-        let events = &self.oracle.truths[depot].events;
-        events.disk_faults == 0 && !events.was_cloned && events.damage.is_empty() && events.trimmed_to.is_none()
     }
 }

@@ -29,7 +29,7 @@ impl FormerIds {
         let as_before = |event: ExcursionEvent| {
             let former = |start, end: RunEnd| {
                 let (former, listed) = self.record.run_at(numbering, (event.sensor, event.rule, start))?;
-                let may_differ = listed.restore_id != restore_id && (are_previews || listed.was_previewed());
+                let may_differ = listed.restore_id != restore_id && (are_previews || listed.is_named_by_roots);
                 (may_differ && listed.listed_at <= time && former != start && former < end.limit()).then_some(former)
             };
             let stage = match event.stage {

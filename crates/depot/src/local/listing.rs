@@ -19,6 +19,7 @@ use crate::numbering::Numbering;
 pub struct Listing {
     pub depot: Arc<str>,
     record: Arc<Record>,
+    ahead_of_clock: Arc<[LocalExcursion]>,
     pub(super) notes: Arc<ByExcursion>,
     numbering: Arc<Numbering>,
     /// The versions of the fleet that the log has heard of, each with the log time of that.
@@ -31,12 +32,14 @@ pub struct Listing {
 impl Listing {
     pub(super) fn of<L: Log>(list: &LocalExcursions, depot: &Depot<L>) -> Option<Listing> {
         // The roots have cut all that a retired depot had open.
-        let record = if depot.config()?.is_retired() { Arc::default() } else { list.progress.record.clone() };
+        let own = (!depot.config()?.is_retired()).then(|| (list.progress.record.clone(), list.ahead_of_clock.clone()));
+        let (record, ahead_of_clock) = own.unwrap_or_default();
         let (numbering, restore_id) = (depot.numbering.clone(), depot.restore_id());
         let fleets = depot.log.tip().facts.heard.iter().map(|(at, heard)| (*at, heard.fleet)).collect();
         Some(Listing {
             depot: list.name.clone(),
             record,
+            ahead_of_clock,
             notes: list.notes.all(),
             numbering,
             fleets,
@@ -67,13 +70,14 @@ impl Listing {
     /// Whether nothing has changed since `other` was taken.
     pub fn is_same(&self, other: &Listing) -> bool {
         Arc::ptr_eq(&self.record, &other.record)
+            && self.ahead_of_clock == other.ahead_of_clock
             && Arc::ptr_eq(&self.notes, &other.notes)
             && Arc::ptr_eq(&self.numbering, &other.numbering)
     }
 
     /// In no useful order.
     pub fn excursions(&self) -> impl Iterator<Item = &LocalExcursion> {
-        self.record.all().filter(|it| self.part_of(it).is_some())
+        self.record.all().chain(&*self.ahead_of_clock).filter(|it| self.part_of(it).is_some())
     }
 
     /// How much it shows of an excursion.
@@ -91,7 +95,7 @@ impl Listing {
             let entry = &layout.sensors[usize::from(sensor)];
             Term { sensor, from: heard_at(entry.added), to: entry.retired.map_or(Time::MAX, heard_at) }
         }));
-        let last_told = terms.iter().rfind(|term| term.from <= it.changed_at).map(|term| term.sensor);
+        let last_told = terms.iter().rfind(|term| term.from <= it.changed_at).map(|term| term.sensor).max(it.last_told);
         Run { listed_under: it.sensor, last_told, extent: it.extent }.part(&terms, |no| self.shows(no))
     }
 

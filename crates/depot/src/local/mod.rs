@@ -1,13 +1,13 @@
 //! A depot's own list of its excursions, for the people and the siren beside it. It needs no uplink.
 //!
-//! The events of a log are a function of that log. So following them here, as they are logged, gives what the roots will list once they
-//! have been told, under the same ids. Reports take only [former ids](former_ids) from this list, and it can always be made again from
-//! the log. It is saved only so that a restart has little to read, and keeps what was listed under rules that have since gone.
+//! The roots own the list, and its ids. A depot has a copy, which it carries on by following its log, so that it is never behind a
+//! reading. Whenever that could give anything but what the roots will list, it [compares](comparing) the two and takes theirs. Reports
+//! take only [former ids](former_ids) from it. It is saved so that a restart has little to read, and needs no uplink.
 
+mod comparing;
 mod former_ids;
 mod listing;
 mod notes;
-mod previewed;
 mod record;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,11 +21,11 @@ use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Floor, Follower, Log, Millis, RuleId, Time, Tip, is_gone};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::comparing::Comparing;
 pub(crate) use self::former_ids::FormerIds;
 pub use self::listing::Listing;
 pub use self::notes::NoteError;
 use self::notes::Notes;
-pub(crate) use self::previewed::Previewed;
 pub use self::record::LocalExcursion;
 use self::record::Record;
 use super::Depot;
@@ -39,7 +39,7 @@ const SLICE: u64 = 100_000;
 /// It is saved after this much log time, or this many readings, so that a restart is up to date in a few slices.
 const SAVE_AFTER: (Millis, u64) = (3_600_000, 3 * SLICE);
 /// A list of another format is made afresh. Raise this whenever [`Progress`] changes.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 const LIST_FILE: &str = "excursions";
 
 /// Small files beside the log.
@@ -78,9 +78,11 @@ pub struct LocalExcursions {
     name: Arc<str>,
     progress: Progress,
     follower: Option<Follower>,
+    ahead_of_clock: Arc<[LocalExcursion]>,
     /// The last that was whole and up to date.
     listing: Option<Listing>,
     notes: Notes,
+    comparing: Comparing,
     /// The log time and the rules that were last saved, and the readings that have been read since.
     saved: (Time, BTreeSet<RuleId>, u64),
 }
@@ -98,8 +100,10 @@ impl LocalExcursions {
             name: name.into(),
             progress,
             follower: None,
+            ahead_of_clock: Arc::default(),
             listing: None,
             notes: Notes::open(files)?,
+            comparing: Comparing::default(),
             saved,
         })
     }
@@ -113,7 +117,11 @@ impl LocalExcursions {
     pub fn tend<L: Log>(&mut self, depot: &mut Depot<L>, now: Now, files: &mut dyn SideFiles) -> io::Result<bool> {
         self.notes.send(depot, now.mono, files);
         let has_more = self.follow(depot, now)?;
-        if !has_more && self.follower.is_some() {
+        if !has_more && let Some(follower) = &self.follower {
+            // A siren must not wait for a disk that fails to give those.
+            if depot.follow_pending().is_ok() {
+                self.ahead_of_clock = self.progress.record.ahead_of_clock((&self.name, depot), follower, now).into();
+            }
             self.listing = Listing::of(self, depot);
             self.fetch_beginnings(depot, now);
             self.save_if_due(files);
@@ -169,15 +177,19 @@ impl LocalExcursions {
             (last_gap <= time && !is_filled && progress.broke_at == floor.logged_at)
                 && log.tip_at(time).is_ok_and(|tip| readings_digest(&tip) == digest)
         };
+        self.comparing.note_changes(depot, to);
         let mut follower = match (self.follower.take(), progress.place.filter(is_on_line)) {
             (Some(follower), Some(_)) if follower.is_of(layout) => follower,
             (old, Some((time, _))) => {
-                Follower::at(log, (layout, &progress.rules), floor, (earliest, time), old.as_ref())?
+                let mut follower = Follower::at(log, (layout, &progress.rules), floor, (earliest, time), old.as_ref())?;
+                progress.record.open().for_each(|(sensor, rule, _)| follower.expect_end(rule, sensor));
+                follower
             }
             (_, None) => {
                 Arc::make_mut(&mut progress.record).go_back_to(earliest);
                 (progress.place, progress.broke_at, progress.began_after) = (None, floor.logged_at, last_gap);
                 progress.lacks_a_beginning = false;
+                self.comparing.doubt_all(to);
                 Follower::at(log, (layout, &BTreeSet::new()), floor, (earliest, to.max(earliest)), None)?
             }
         };
@@ -190,15 +202,20 @@ impl LocalExcursions {
         let digest = readings_digest(&tip);
         let has_more = time < to || follower.has_newcomers();
         for event in events {
-            Arc::make_mut(&mut progress.record).take((&self.name, depot), event, !progress.rules.contains(&event.rule));
+            let is_of_new_rule = !progress.rules.contains(&event.rule);
+            if Arc::make_mut(&mut progress.record).take((&self.name, depot), event, is_of_new_rule) {
+                self.comparing.note_event(depot.numbering.relabels.stay(&event.sensor)[0], event);
+            }
         }
         if !has_more {
             Record::review(&mut progress.record, (&self.name, depot), (time, &tip), depot.date(now));
-            for sent in depot.previewed.take_firsts(depot.confirmed) {
-                // The log would not give that id again, so it is saved at once.
-                if Arc::make_mut(&mut progress.record).name_as_previewed((&self.name, depot), sent) {
-                    self.saved.2 = SAVE_AFTER.1;
-                }
+            if let Some((roots, ahead)) = self.comparing.tend(depot, now.mono, (&progress.record, time))
+                && Record::adopt(&mut progress.record, (&self.name, depot), &roots, &ahead)
+            {
+                Record::review(&mut progress.record, (&self.name, depot), (time, &tip), depot.date(now));
+                progress.record.open().for_each(|(sensor, rule, _)| follower.expect_end(rule, sensor));
+                // The log would not give that again, so it is saved at once.
+                self.saved.2 = SAVE_AFTER.1;
             }
         }
         (progress.place, progress.rules, self.follower) = (Some((time, digest)), rules, Some(follower));

@@ -12,7 +12,7 @@ use tiertrack_protocol::notes::{Acknowledgement, DepotNote};
 use tiertrack_protocol::relay::{Body, Outcome, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::RELAY_TIMEOUT;
-use tiertrack_query::Log;
+use tiertrack_query::{Log, Time};
 
 use super::SideFiles;
 use crate::Depot;
@@ -54,6 +54,8 @@ struct Attempt {
     awaited: Option<u64>,
     again_at: Mono,
     failures: u32,
+    /// The end of the log at the first attempt. A rebase logs an excursion's readings again, and perhaps later than it was listed.
+    logged_to: Time,
 }
 
 pub(super) struct Notes {
@@ -145,8 +147,11 @@ impl Notes {
                 let (id, failures) =
                     (depot.next_relay_id(), earlier.map_or(0, |it| (it.failures + 1).min(MOST_DOUBLINGS)));
                 depot.note_replies.insert(id, None);
-                depot.send_relayed(mono, Relayed { peer: 0, id, body: Body::Note(kept.note.clone().into()) });
-                self.attempts.insert(key, Attempt { awaited: Some(id), again_at: mono + RELAY_TIMEOUT, failures });
+                let logged_to = earlier.map(|it| it.logged_to).or(depot.log.last_time()).unwrap_or(0);
+                let note = DepotNote { listed_to: kept.note.listed_to.max(logged_to), ..kept.note.clone() };
+                depot.send_relayed(mono, Relayed { peer: 0, id, body: Body::Note(note.into()) });
+                self.attempts
+                    .insert(key, Attempt { awaited: Some(id), again_at: mono + RELAY_TIMEOUT, failures, logged_to });
             }
         }
     }

@@ -1,23 +1,24 @@
 //! Applies events to a depot's own list, as the roots do to theirs.
 
+mod adopting;
+mod ahead;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tiertrack_protocol::lists::Key;
 use tiertrack_query::{
-    ExcursionEvent, Extent, Extremes, Limit, Log, Monitor, RuleCaption, RuleId, RunEnd, Sensor, SensorNo, Stage, Time,
-    Tip, lasted_to, sensor_in_ids,
+    ExcursionEvent, Extent, Extremes, Limit, Log, RuleCaption, RuleId, RunEnd, Sensor, SensorNo, Stage, Time, Tip,
+    lasted_to, sensor_in_ids,
 };
 
-use super::previewed::Sent;
+pub(super) use self::adopting::RootsList;
 use crate::Depot;
 use crate::numbering::Numbering;
 
 /// The newest this many are kept, and any that are open. That is a month of defrosts for 40 units, and about 1.5 MB.
 pub(super) const MOST_KEPT: usize = 5000;
-
-/// With the start that its id has.
-type Key = (SensorNo, RuleId, Time);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LocalExcursion {
@@ -33,6 +34,10 @@ pub struct LocalExcursion {
     pub listed_at: Time,
     /// That of its last event.
     pub(super) changed_at: Time,
+    /// That of the last which changed what is compared with the roots.
+    reshaped_at: Time,
+    /// The newest of its sensor's numbers whose values the roots say that it may have.
+    pub(super) last_told: Option<SensorNo>,
     /// How often its run had been listed before, under rules of the same name.
     ordinal: u32,
     /// The log's last break when it was listed. No run goes on across one.
@@ -41,26 +46,21 @@ pub struct LocalExcursion {
     may_repeat: bool,
     /// The list is being made afresh, or its rule has gone. It goes on if its run is found again.
     is_interrupted: bool,
-    naming: Naming,
+    /// The roots gave it an id that the log would not give again.
+    pub(super) is_named_by_roots: bool,
     /// Of the roots that its depot had when it was listed.
     pub(super) restore_id: u64,
-    /// Its twin under the rule that its own replaced, as that was before this took its id.
-    displaced: Option<Box<(Key, LocalExcursion)>>,
 }
 
 impl LocalExcursion {
-    pub(super) fn was_previewed(&self) -> bool {
-        self.naming != Naming::Own
+    /// For an event at this log time.
+    fn reshape(&mut self, at: Time, extent: Extent) {
+        let old = self.entry(None).essence();
+        self.extent = extent;
+        if self.entry(None).essence() != old {
+            self.reshaped_at = self.reshaped_at.max(at);
+        }
     }
-}
-
-/// Where the start in an id comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Naming {
-    Own,
-    /// A preview that may yet prove lost.
-    Previewed,
-    Confirmed,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -84,6 +84,13 @@ pub(super) fn run_numbers<'a>(numbering: &'a Numbering, rule: RuleId, sensor: &'
 }
 
 impl<L: Log> Depot<L> {
+    /// An excursion's id, if this depot has that `name`.
+    fn id_of(&self, name: &str, (sensor, rule, start): Key, caption: &RuleCaption, ordinal: u32) -> Option<String> {
+        let (of_root, sensor) = (&self.config()?.layout, self.numbering.at_root(sensor)?);
+        let middle = sensor_in_ids((of_root.site.depot, name), &of_root.sensors, sensor, of_root.site.numbered_to);
+        Some(format!("{start}-{middle}-{}", caption.in_ids(rule, ordinal)))
+    }
+
     /// The log times at which this rule ended, and at which the runs of this sensor under it did.
     fn ends_of(&self, rule: RuleId, sensor: SensorNo) -> [Option<Time>; 2] {
         let terms = self.numbering.layout.monitors.iter().find(|it| it.rule == rule).map(|it| it.terms);
@@ -97,9 +104,14 @@ impl Record {
         self.0.values().filter(|it| !it.may_repeat)
     }
 
+    pub fn open(&self) -> impl Iterator<Item = Key> {
+        self.0.iter().filter(|it| it.1.extent.end.is_none()).map(|it| *it.0)
+    }
+
     /// Forgets what was learned from the log after `time`, except for ids that the log would not give again.
     pub fn go_back_to(&mut self, time: Time) {
-        self.0.retain(|_, it| it.listed_at <= time || it.naming == Naming::Confirmed);
+        self.0.retain(|_, it| it.listed_at <= time || it.is_named_by_roots);
+        self.0.values_mut().for_each(|it| it.reshaped_at = it.reshaped_at.min(time));
         for it in self.0.values_mut().filter(|it| it.extent.end.is_none() || it.changed_at > time) {
             let end = if it.listed_at <= time { time } else { it.extent.end.unwrap_or(it.changed_at) };
             (it.extent.end, it.extent.is_cut, it.is_interrupted) = (Some(end.max(it.extent.start)), true, true);
@@ -126,13 +138,21 @@ impl Record {
     fn extents(&mut self, keys: Vec<Key>, at: Time, mut change: impl FnMut(&mut Extent)) {
         for key in keys {
             self.0.entry(key).and_modify(|it| {
-                change(&mut it.extent);
+                let mut extent = it.extent;
+                change(&mut extent);
+                it.reshape(at, extent);
                 it.changed_at = at;
             });
         }
     }
 
-    pub fn take<L: Log>(&mut self, (name, depot): (&str, &Depot<L>), event: ExcursionEvent, is_of_new_rule: bool) {
+    /// Returns whether it tells of a run that is not listed just so.
+    pub fn take<L: Log>(
+        &mut self,
+        (name, depot): (&str, &Depot<L>),
+        event: ExcursionEvent,
+        is_of_new_rule: bool,
+    ) -> bool {
         let ExcursionEvent { rule, sensor, at, stage, extremes } = event;
         let [rule_end, retirement] = depot.ends_of(rule, sensor).map(|end| end.is_some_and(|end| end < at));
         // A period can confirm a run with no new reading, and so even after its sensor has been retired.
@@ -145,21 +165,25 @@ impl Record {
             Stage::Explained { from, to, .. } | Stage::ExplainedAtMost { from, to, .. } => {
                 let mut keys = self.overlapping(depot, (sensor, rule, from), to + 1);
                 keys.retain(|key| from <= self.0[key].extent.start);
-                return keys
-                    .into_iter()
-                    .for_each(|key| _ = self.0.entry(key).and_modify(|it| it.extent.explain(stage)));
+                for key in keys {
+                    let mut extent = self.0[&key].extent;
+                    extent.explain(stage);
+                    self.0.entry(key).and_modify(|it| it.reshape(at, extent));
+                }
+                return false;
             }
-            Stage::UploadedTo(_) => return,
-            _ if rule_end || retirement && !has_read() => return,
+            Stage::UploadedTo(_) => return false,
+            _ if rule_end || retirement && !has_read() => return false,
             Stage::Confirmed(start) => (start, RunEnd::Open),
             Stage::Found { start, end } => (start, end),
             Stage::Continuing | Stage::Ended(_) | Stage::Cut(_) => {
                 let end = if let Stage::Ended(end) | Stage::Cut(end) = stage { Some(end) } else { None };
                 let open = self.overlapping(depot, (sensor, rule, Time::MAX - 1), end.map_or(Time::MAX, |it| it + 1));
-                return self.extents(open, at, |it| {
+                self.extents(open, at, |it| {
                     it.extremes = extremes.into_iter().fold(it.extremes, Extremes::merge);
                     (it.end, it.is_cut) = (end, matches!(stage, Stage::Cut(_)));
                 });
+                return false;
             }
         };
         let (run, key) = (Extent::of_run(start, end, extremes.unwrap_or_default()), (sensor, rule, start));
@@ -174,13 +198,19 @@ impl Record {
             false => it.extent,
         };
         let mut merged = Vec::from_iter(keys.iter().map(|key| resumed(&self.0[key])));
-        if run.merge_into(&mut merged) {
+        let is_merged = run.merge_into(&mut merged);
+        let is_news = !is_merged || keys.iter().zip(&merged).any(|(key, extent)| self.0[key].extent != *extent);
+        if is_merged {
             for (key, extent) in keys.into_iter().zip(merged) {
-                self.0.entry(key).and_modify(|it| (it.extent, it.changed_at, it.is_interrupted) = (extent, at, false));
+                self.0.entry(key).and_modify(|it| {
+                    it.reshape(at, extent);
+                    (it.changed_at, it.is_interrupted) = (at, false);
+                });
             }
         } else if let Some(new) = self.new_excursion((name, depot), key, run, at) {
             self.add(key, LocalExcursion { may_repeat: is_of_new_rule, ..new });
         }
+        is_news
     }
 
     fn new_excursion<L: Log>(
@@ -190,8 +220,8 @@ impl Record {
         extent: Extent,
         at: Time,
     ) -> Option<LocalExcursion> {
-        let (of_root, numbering) = (&depot.config().filter(|_| !self.0.contains_key(&key))?.layout, &depot.numbering);
-        let (site, mut monitors) = (&of_root.site, numbering.layout.monitors.iter());
+        let numbering = Some(&depot.numbering).filter(|_| !self.0.contains_key(&key))?;
+        let (site, mut monitors) = (&numbering.layout.site, numbering.layout.monitors.iter());
         let predicate = &monitors.find(|it| it.rule == rule_id && it.sensors.contains(&sensor))?.predicate;
         let rule = site.rule(rule_id)?.clone();
         let is_same_run = |(key, it): &(&Key, &LocalExcursion)| {
@@ -199,9 +229,8 @@ impl Record {
         };
         let ordinal =
             self.of_stay(numbering, &sensor).filter(is_same_run).map(|it| it.1.ordinal + 1).max().unwrap_or(0);
-        let middle = sensor_in_ids((site.depot, name), &of_root.sensors, numbering.at_root(sensor)?, site.numbered_to);
         Some(LocalExcursion {
-            id: format!("{start}-{middle}-{}", rule.in_ids(rule_id, ordinal)),
+            id: depot.id_of(name, key, &rule, ordinal)?,
             limit: predicate.limit_passed_by(extent.extremes.max).or(predicate.limit_passed_by(extent.extremes.min)),
             broke_at: depot.log.tip().facts.broke.map(|it| it.logged_at),
             sensor,
@@ -210,37 +239,18 @@ impl Record {
             ordinal,
             listed_at: at,
             changed_at: at,
+            reshaped_at: at,
+            last_told: None,
             is_explained: false,
             may_repeat: false,
             is_interrupted: false,
-            naming: Naming::Own,
+            is_named_by_roots: false,
             restore_id: depot.restore_id(),
-            displaced: None,
         })
     }
 
-    /// Gives a run the id that it has at the roots, if this is the first that they have heard of it. Returns whether that is news.
-    pub fn name_as_previewed<L: Log>(&mut self, (name, depot): (&str, &Depot<L>), sent: Sent) -> bool {
-        let keys = self.overlapping(depot, (sent.sensor, sent.rule, sent.start), sent.start + 1);
-        let found = keys.into_iter().find(|key| self.0[key].naming != Naming::Confirmed);
-        let Some((old_key, mut old)) = found.and_then(|key| self.0.remove_entry(&key)) else { return false };
-        let key = (sent.sensor, sent.rule, if sent.is_lost { old.extent.start } else { sent.start });
-        let naming = if sent.time < depot.confirmed && !sent.is_lost { Naming::Confirmed } else { Naming::Previewed };
-        // The roots take a report's previews after its other events, so they have heard of the twin first after all.
-        let twin = old.displaced.take_if(|twin| naming == Naming::Confirmed && twin.1.listed_at <= sent.time);
-        if let Some((key, twin)) = twin.as_deref() {
-            let listed = self.0.entry(*key).or_insert_with(|| twin.clone());
-            (listed.ordinal, listed.id) = (twin.ordinal, twin.id.clone());
-        }
-        let is_renamed = twin.is_some() || key.2 > old_key.2 || key != old_key && old.naming == Naming::Previewed;
-        let new = self.new_excursion((name, depot), key, old.extent, old.listed_at).filter(|_| is_renamed);
-        let (key, id, ordinal) = new.map_or((old_key, old.id.clone(), old.ordinal), |it| (key, it.id, it.ordinal));
-        let is_news = (key, naming) != (old_key, old.naming);
-        self.0.insert(key, LocalExcursion { id, ordinal, naming, ..old });
-        is_news
-    }
-
-    /// The excursion that has a reading at `start`, and the start in its id. One that is interrupted may be of another line, and is left out.
+    /// The excursion that has a reading at `start`, and the start in its id. One that is interrupted may be of another line, and is left out unless
+    /// roots have listed it.
     pub fn run_at(&self, numbering: &Numbering, (sensor, rule, start): Key) -> Option<(Time, &LocalExcursion)> {
         let of_number = |&no: &SensorNo| {
             let before = self.0.range((no, rule, Time::MIN)..=(no, rule, start)).next_back();
@@ -248,7 +258,7 @@ impl Record {
         };
         let mut near = run_numbers(numbering, rule, &sensor).iter().flat_map(of_number);
         let (key, it) = near.find(|(_, it)| it.extent.overlaps(start, start + 1))?;
-        (!it.is_interrupted).then_some((key.2, it))
+        (!it.is_interrupted || it.is_named_by_roots).then_some((key.2, it))
     }
 
     fn of_stay<'a>(
@@ -268,8 +278,6 @@ impl Record {
         date: Time,
     ) {
         let site = &depot.numbering.layout.site;
-        let heard_at = |it: &Monitor| Some((it.rule, depot.log.tip().facts.heard_at(it.terms.ended?)?));
-        let rule_ends = BTreeMap::from_iter(depot.numbering.layout.monitors.iter().filter_map(heard_at));
         let lasted_to = |sensor: SensorNo| {
             let last = depot.numbering.relabels.newest(sensor, &tip.last);
             let entry = depot.numbering.layout.sensors.get(usize::from(last.map_or(sensor, |it| it.sensor)));
@@ -282,13 +290,6 @@ impl Record {
                 || depot.ends_of(key.1, key.0).into_iter().flatten().min().or(caption.is_none().then_some(time));
             if let Some(end) = extent.end.is_none().then(cut_at).flatten().filter(|&end| end <= time) {
                 (extent.end, extent.is_cut) = (Some(end.max(extent.start)), true);
-            }
-            // A hub with an older config has the depot follow a rule past its end. The roots get no more of that than they have.
-            if let Some((&end, covered_to)) = rule_ends.get(&key.1).zip(depot.ends_came_at)
-                && old.changed_at > end.max(covered_to)
-                && (extent.end > Some(end) || old.listed_at > end.max(covered_to))
-            {
-                (extent.end, extent.is_cut) = (extent.end.min(Some(end.max(extent.start))), true);
             }
             let is_explained = extent.explained_until.is_some() && extent.is_explained(lasted_to(key.0));
             let rule = caption.unwrap_or(&old.rule);
@@ -310,8 +311,8 @@ impl Record {
         }
     }
 
-    /// A run that a rule and its replacement both find is listed once, unless the change of rule has cut it at the roots. It has not
-    /// if they hear of it first under the new rule, as they may after an outage.
+    /// A run that a rule and its replacement both find is listed once, unless the change of rule has cut it. The roots differ if they
+    /// hear of it first under the new rule, as they may after an outage, and then have the last word.
     fn drop_repeat<L: Log>(&mut self, (name, depot): (&str, &Depot<L>), key: Key) {
         let Some(mut new) = self.0.remove(&key) else { return };
         // A repeat under a rule between the two may just have been dropped.
@@ -325,18 +326,6 @@ impl Record {
             // The old rule's end may be logged at a time that the list has yet to reach.
             Some((_, old)) if old.extent.end.or(new.extent.end).is_none() => return drop(self.0.insert(key, new)),
             Some((_, old)) if (old.extent.end, old.extent.is_cut) == (new.extent.end, new.extent.is_cut) => return,
-            Some((&other, old)) if old.extent.is_cut && old.listed_at > depot.rules_came_at.max(new.listed_at) => {
-                (new.ordinal, new.id) = (old.ordinal, old.id.clone()).min((new.ordinal, new.id));
-                new.displaced = self.0.remove_entry(&other).map(Box::new);
-            }
-            // They end apart, so both are listed, and the roots number them in the order in which they hear of them.
-            Some((&other, old))
-                if old.ordinal < new.ordinal && old.listed_at > depot.rules_came_at.max(new.listed_at) =>
-            {
-                let renamed = LocalExcursion { ordinal: new.ordinal, id: new.id, ..old.clone() };
-                (new.ordinal, new.id) = (old.ordinal, old.id.clone());
-                new.displaced = self.0.insert(other, renamed).map(|old| Box::new((other, old)));
-            }
             _ => {}
         }
         self.0.insert(key, LocalExcursion { may_repeat: false, ..new });
@@ -350,14 +339,15 @@ impl Record {
         }
     }
 
-    /// The oldest that have ended, once there are too many.
+    /// Once the list is full, it keeps none that has ended and has an earlier start than this in its id.
+    pub fn oldest_kept(&self) -> Time {
+        let Some(surplus) = self.0.len().checked_sub(MOST_KEPT) else { return 0 };
+        *Vec::from_iter(self.0.keys().map(|key| key.2)).select_nth_unstable(surplus).1
+    }
+
     fn surplus(&self) -> impl Iterator<Item = Key> {
-        let oldest = (self.0.len() > MOST_KEPT).then(|| {
-            let mut starts = Vec::from_iter(self.0.values().map(|it| it.extent.start));
-            *starts.select_nth_unstable(self.0.len() - MOST_KEPT).1
-        });
-        let older = |oldest| self.0.iter().filter(move |(_, it)| it.extent.start < oldest && it.extent.end.is_some());
-        oldest.into_iter().flat_map(older).map(|it| *it.0)
+        let older = |oldest| self.0.iter().filter(move |(key, it)| key.2 < oldest && it.extent.end.is_some());
+        (self.0.len() > MOST_KEPT).then(|| self.oldest_kept()).into_iter().flat_map(older).map(|it| *it.0)
     }
 
     fn keep_newest(&mut self) {

@@ -52,9 +52,13 @@ impl<L: Log> Depot<L> {
         if self.session.as_ref().is_none_or(|session| session.conn != conn) || self.hear_of_note(&message) {
             return;
         }
+        if let Body::Listed(difference) = message.body {
+            self.heard_list = Some((message.id, difference));
+            return;
+        }
         let outcome = self.check_can_settle().and_then(|()| match &message.body {
             Body::Reply(runs) => self.hear_reply(now, (message.peer, message.id), runs),
-            Body::Note(_) | Body::Claim(_) | Body::WantClaims { .. } => Ok(()),
+            Body::Note(_) | Body::Claim(_) | Body::WantClaims { .. } | Body::Compare(_) | Body::Listed(_) => Ok(()),
             Body::Claims(claims) => {
                 self.heard_claims = Some((message.id, claims.clone()));
                 Ok(())

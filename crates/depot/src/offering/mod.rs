@@ -260,7 +260,7 @@ impl<L: Log> Depot<L> {
         let hears_news = self.standing.is_offering() && batch.others.iter().any(is_news);
         let renewed = |record: &Record| {
             Ok(match record {
-                Record::Heard(_) => hears_news.then(|| record.clone()),
+                Record::Heard(_) | Record::FormerWaits(_) => hears_news.then(|| record.clone()),
                 // A second would undo what the line has heard from these roots.
                 &Record::NewRoots { id, shared } => {
                     // It says what those roots share with its own line's, and this line may have had others since.

@@ -95,7 +95,9 @@ impl Chains {
             let is_wanted = |sensor: SensorNo| self.chains.get(place(sensor)).is_some_and(Option::is_some);
             stretch.extend(batch.iter().filter(|replayed| is_wanted(replayed.reading.sensor)).copied());
             late.extend(records.iter().filter_map(|record| match *record {
-                Record::Late { reading, .. } if is_wanted(reading.sensor) => Some(Numbered::new(reading, logged_at)),
+                Record::Late { reading, .. } if is_wanted(reading.sensor) => {
+                    self.floor.admits(logged_at, reading.time).then(|| Numbered::new(reading, logged_at))
+                }
                 _ => None,
             }));
             ControlFlow::Continue(())

@@ -296,14 +296,13 @@ impl ExcursionFinder {
         Ok(read)
     }
 
-    /// Confirms once more each open excursion that a change of fleet may have made one: those of sensors that have a period,
-    /// and of those that are `new`. The root ignores any that it has.
-    pub(super) fn repeat_open(&self, is_new: impl Fn(SensorNo) -> bool) -> Vec<ExcursionEvent> {
+    /// Confirms once more each open excursion that the root `may_lack`, given its rule, its number and its last reading. The root
+    /// ignores any that it has.
+    pub(super) fn repeat_open(&self, may_lack: impl Fn(&Monitor, SensorNo, Logged) -> bool) -> Vec<ExcursionEvent> {
         let mut events = Events::default();
         for track in self.tracks.iter() {
             let monitor = &self.monitors[track.monitor];
-            if let Some(run) =
-                track.run().filter(|run| run.is_confirmed && (monitor.is_periodic || is_new(track.number())))
+            if let Some(run) = track.run().filter(|run| run.is_confirmed && may_lack(monitor, track.number(), run.last))
             {
                 track.emit(monitor, self.time, Stage::Confirmed(run.first.time), &mut events);
             }
@@ -392,10 +391,17 @@ impl Run {
 
     /// When its value will have stood for long enough, if its sensor has a period and logs nothing more. One that had by the rule's
     /// start is due just after that.
-    fn deadline(&self, monitor: &Monitor) -> Time {
-        let deadline = self.first.logged_at + monitor.terms.held_for;
-        let deadline = monitor.uploads_every.map_or(deadline, |wait| deadline.max(self.last.logged_at) + wait);
-        monitor.terms.since.map_or(deadline, |since| deadline.max(since + 1))
+    fn deadline(&self, monitor: &Monitor, sensor: SensorNo) -> Time {
+        let stood = self.first.logged_at + monitor.terms.held_for;
+        let after = |wait: Option<Millis>| wait.map_or(stood, |wait| stood.max(self.last.logged_at) + wait);
+        let mut earliest = monitor.terms.since.map_or(Time::MIN, |since| since + 1);
+        for former in monitor.former_waits_of(sensor) {
+            match after(former.uploads_every).max(earliest) {
+                deadline if deadline <= former.until => return deadline,
+                _ => earliest = earliest.max(former.until + 1),
+            }
+        }
+        after(monitor.uploads_every).max(earliest)
     }
 
     /// Whether it has a reading after the rule's start.
@@ -405,13 +411,20 @@ impl Run {
 
     /// If it is an excursion once the log has reached `time` without ending it, the log time that shows it to be one.
     fn confirmed_at(&self, monitor: &Monitor, sensor: SensorNo, time: Time) -> Option<Time> {
-        let (held_for, deadline) = (monitor.terms.held_for, self.deadline(monitor));
+        let (held_for, deadline) = (monitor.terms.held_for, self.deadline(monitor, sensor));
         if self.last.time - self.first.time >= held_for && self.is_covered(monitor) {
             Some(self.last.logged_at)
         } else {
             (deadline <= time && monitor.has_period(sensor, deadline, time))
                 .then_some(deadline.max(self.last.logged_at))
         }
+    }
+}
+
+impl Monitor {
+    /// Whether a run with this first and last reading is an excursion, if nothing has ended it by a log time.
+    pub fn confirms(&self, sensor: SensorNo, (first, last): (Logged, Logged), time: Time) -> bool {
+        Run { first, ..Run::of(last) }.confirmed_at(self, sensor, time).is_some()
     }
 }
 
@@ -464,11 +477,14 @@ impl Track {
     }
 
     /// Whether the root may have an open excursion. A period that the sensor no longer has may have confirmed a run, and so may
-    /// a wait for an upload that has come since.
+    /// a wait for an upload that has come since. An earlier session's preview may have read further back than this one has.
     fn may_be_open(&self, monitor: &Monitor, at: Time) -> bool {
-        let is_unsure = || !monitor.has_period(self.sensor, at, at) || monitor.uploads_every.is_some();
+        let has_waited = || monitor.uploads_every.is_some() || !monitor.former_waits_of(self.sensor).is_empty();
+        let is_unsure = || !monitor.has_period(self.sensor, at, at) || has_waited();
         let has_stood = |run: Run| is_unsure() && at > run.first.logged_at + monitor.terms.held_for;
-        self.is_in_doubt || self.run().is_some_and(|run| run.is_confirmed || has_stood(run))
+        self.is_in_doubt
+            || self.lacks_start && self.is_unbroken
+            || self.run().is_some_and(|run| run.is_confirmed || has_stood(run))
     }
 
     fn end(&mut self, monitor: &Monitor, at: Time, stage: Stage, events: &mut Events) {
@@ -536,6 +552,7 @@ mod tests {
             uploads_every: None,
             sensors,
             period_changes: Vec::new(),
+            former_waits: Vec::new(),
         }
     }
 

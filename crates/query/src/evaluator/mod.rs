@@ -12,6 +12,7 @@ mod latest;
 mod look_back;
 mod lookout;
 mod open_cache;
+mod passed_on;
 mod plan;
 mod saved;
 mod series;
@@ -156,11 +157,19 @@ impl Evaluator {
         Ok(entries)
     }
 
-    /// The events at [`Evaluator::time`] that no step under `fleet` could have had.
-    pub fn events_of_new_fleet(&self, fleet: Version) -> Vec<ExcursionEvent> {
+    /// The events at [`Evaluator::time`] that the steps up to there may have lacked, if the last was under `fleet`. A change of fleet
+    /// may add a sensor, or change when a value has stood. Release 0.4.0 told of no value that had stood since before its rule, so a
+    /// session's first step does: it cannot know who made the earlier ones.
+    pub fn events_to_repeat(&self, fleet: Version, is_first_step: bool) -> Vec<ExcursionEvent> {
         let layout = &self.plan.layout;
-        let is_new = |sensor: SensorNo| layout.sensors[usize::from(sensor)].added > fleet;
-        if layout.fleet > fleet { self.finder.repeat_open(is_new) } else { Vec::new() }
+        if layout.fleet <= fleet && !is_first_step {
+            return Vec::new();
+        }
+        self.finder.repeat_open(|monitor, sensor, last| {
+            layout.sensors[usize::from(sensor)].added > fleet
+                || layout.fleet > fleet && (monitor.is_periodic || monitor.has_period(sensor, -1, self.time))
+                || is_first_step && Some(last.logged_at) <= monitor.terms.since
+        })
     }
 
     /// Whether some run may have begun before a gap of the log, and so be listed already under an earlier start.

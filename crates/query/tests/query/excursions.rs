@@ -234,3 +234,18 @@ fn a_rule_that_matches_no_sensor_is_warned_of() {
         assert_eq!(catalog().rule_warnings(&rule(when, "5s")).len(), warnings);
     }
 }
+
+/// Release 0.4.0 reported past such a run without telling of it.
+#[test]
+fn a_value_that_has_stood_since_before_its_rule_is_told_of_by_each_sessions_first_step() {
+    let mut catalog = catalog();
+    catalog.put_rule("r", &rule("value > 0", "5s"), 60_000).unwrap();
+    let mut layout = catalog.compiler().layout(0);
+    layout.monitors.iter_mut().for_each(|monitor| monitor.is_periodic = true);
+    let mut log = MemoryLog::new();
+    log.append(1000, 1, &[Reading { sensor: 0, time: 1000, value: 1000 }]).unwrap();
+    log.append(61_000, 1, &[Reading { sensor: 1, time: 61_000, value: 1000 }]).unwrap();
+    let evaluator = Evaluator::at(&log, layout.into(), Floor::NONE, 90_000).unwrap();
+    let told = |is_first| Vec::from_iter(evaluator.events_to_repeat(0, is_first).iter().map(|it| it.stage));
+    assert_eq!([true, false].map(told), [vec![Stage::Confirmed(1000)], vec![]]);
+}

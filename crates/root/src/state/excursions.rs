@@ -7,8 +7,10 @@
 mod acknowledgements;
 #[cfg(test)]
 mod any_order_tests;
+mod comparing;
 mod cuts;
 mod depot_notes;
+mod edited_rules;
 mod events;
 mod explanations;
 mod maintenance;
@@ -41,6 +43,7 @@ use crate::State;
 use tiertrack_protocol::Cursor;
 pub use tiertrack_protocol::maintenance::{Maintenance, MaintenanceWindow};
 pub use tiertrack_protocol::notes::Acknowledgement;
+use tiertrack_protocol::notes::DepotNote;
 use tiertrack_protocol::time::Mono;
 pub use tiertrack_query::RuleCaption;
 
@@ -92,6 +95,9 @@ pub struct Excursion {
     uploaded_to: Option<Time>,
     #[serde(default)]
     alerts: AlertHistory,
+    /// Late readings may have split its run. The last part had lasted its `for` by this time, so no cut ends it sooner.
+    #[serde(default)]
+    reaches_to: Option<Time>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -153,6 +159,12 @@ pub struct ExcursionRecord {
     notes_repaid_at: Shared<BTreeMap<DepotId, Mono>>,
     #[serde(default)]
     maintenance: Shared<Vec<MaintenanceWindow>>,
+    /// By sensor, the notes that were made at depots on runs that are not listed.
+    #[serde(default)]
+    unmatched_notes: Shared<BTreeMap<String, Vec<(DepotId, DepotNote)>>>,
+    /// For each rule that has listed any, a digest of all that it says but its length. Rules that share one have the same runs.
+    #[serde(default)]
+    conditions: Shared<BTreeMap<RuleId, u64>>,
     /// It is made when it is first needed.
     #[serde(skip)]
     by_sensor: OnceLock<BySensor>,
@@ -244,6 +256,7 @@ impl ExcursionRecord {
 
     fn end(&mut self, id: ExcursionId, end: Time, is_cut: bool, now: Time) {
         let excursion = self.amend(id);
+        let end = excursion.reaches_to.filter(|_| is_cut).map_or(end, |to| to.max(end));
         // A reading may be dated a minute ahead of whatever cuts its run.
         (excursion.end, excursion.is_cut) = (Some(end.max(excursion.start(id))), is_cut);
         self.open.remove(&(id.depot, id.sensor, id.rule));
@@ -301,8 +314,10 @@ impl State {
             self.review_repeats((depot, &relabels), ended_repeats);
             self.cut_as_of_report(report, events);
         }
+        self.attach_unmatched_notes(depot, events);
         events.iter().for_each(|event| self.note_number(report, event));
         self.note_retirements_shown(depot, before);
+        self.note_ends_in_look_back(depot);
         self.expire_explanations(self.cursor(depot).time);
     }
 
@@ -326,6 +341,7 @@ impl State {
         let predicate = self.catalog.predicate_of(rule, id.depot, id.sensor);
         let limit = predicate.limit_passed_by(extremes.max).or(predicate.limit_passed_by(extremes.min));
         record.rules.entry(id.rule).or_insert_with(|| self.catalog.rules.ids.caption(rule));
+        record.note_condition(id.rule, rule);
         let ordinal = namesakes.into_iter().map(|id| record.next_ordinal(id)).max().unwrap_or(0);
         record.begin(id, Excursion { extremes, limit, listed_at, ordinal, broke_at, ..Excursion::default() });
         record.raise_alert(&self.catalog, id);
@@ -335,7 +351,8 @@ impl State {
     pub(super) fn cut_excursions(&mut self, depot: DepotId, end: Time) {
         self.excursions.take_repeats(depot);
         for id in Vec::from_iter(self.excursions.open_at(depot)) {
-            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
+            let own = if self.is_as_release_0_4 { end } else { self.or_by_rule(id, end) };
+            self.excursions.end(id, own, true, self.ticked_at.unwrap_or(end));
         }
     }
 
@@ -349,6 +366,7 @@ impl State {
         let owes = |id: DepotId, terms| {
             !depots[id as usize].reported.cursor.is_past_end_of(terms) && (has_left(id) || may_have(id, terms))
         };
+        self.catalog.rules.all().for_each(|(id, rule)| self.excursions.note_condition(id, rule));
         self.catalog.retire_rules(owes, has_left);
         for (id, rule) in self.catalog.rules.in_force() {
             self.excursions.rules.entry(id).and_modify(|caption| {

@@ -68,26 +68,38 @@ impl State {
 
     /// How the excursions have ended that begin as this run does, under other rules of the same name.
     fn ends_of_twins(&self, id: ExcursionId) -> Vec<Option<(Time, bool)>> {
+        self.twins(id, self.is_previewed(id.depot, id.rule)).map(|it| it.1).collect()
+    }
+
+    /// Until its depot has looked back, a run may have begun sooner than it says.
+    fn is_previewed(&self, depot: DepotId, rule: RuleId) -> bool {
+        self.catalog.rules.get(rule).is_some_and(|it| it.terms.born > self.cursor(depot).looked_back())
+    }
+
+    /// The rules and ends of those. If the run `may_be_older`, also of any that its start is within.
+    fn twins(&self, id: ExcursionId, may_be_older: bool) -> impl Iterator<Item = (RuleId, Option<(Time, bool)>)> {
         let name = self.catalog.rules.get(id.rule).map(|rule| &rule.name);
         let twins = self
             .namesakes(id)
             .flat_map(|id| self.excursions.of_same_run(id).chain(self.excursions.widened_to(id)))
-            .filter(|(other, it)| it.start(*other) == id.start && Some(&self.excursions.rule(other.rule).name) == name);
-        // Until its depot has looked back, a run may have begun sooner than it says.
-        let unfinished =
-            self.catalog.rules.get(id.rule).filter(|it| it.terms.born > self.cursor(id.depot).looked_back());
-        let around = unfinished.into_iter().flat_map(|rule| {
-            self.namesakes(id).flat_map(|id| self.excursions.around(id, &rule.name, self.cursor(id.depot).broke_at))
+            .filter(move |(other, it)| {
+                it.start(*other) == id.start && Some(&self.excursions.rule(other.rule).name) == name
+            });
+        let around = name.filter(|_| may_be_older).into_iter().flat_map(move |name| {
+            self.namesakes(id).flat_map(|id| self.excursions.around(id, name, self.cursor(id.depot).broke_at))
         });
-        let twins = twins.map(|it| it.1).chain(around.filter_map(|id| self.excursions.get(id)));
-        twins.map(|twin| twin.end.map(|end| (end, twin.is_cut))).collect()
+        let twins = twins.chain(around.filter_map(|id| Some((id, self.excursions.get(id)?))));
+        twins.map(|(id, twin)| (id.rule, twin.end.map(|end| (end, twin.is_cut))))
     }
 
     /// Takes a run that has just been confirmed. [`State::review_repeats`] must follow.
     pub(super) fn list_or_hold(&mut self, id: ExcursionId, extremes: Extremes) {
+        let is_previewed = self.is_previewed(id.depot, id.rule);
+        // Its next event may move its start, as it does when a depot first tells restored roots of the id that it had.
+        let has_twin = self.twins(id, is_previewed || !self.is_as_release_0_4).next().is_some();
         match self.excursions.get(id) {
             Some(_) => {}
-            None if self.ends_of_twins(id).is_empty() => self.list_excursion(id, extremes),
+            None if !has_twin => self.list_excursion(id, extremes),
             None => self.excursions.hold(id, Repeat::new(id.start, extremes)),
         }
     }
@@ -128,6 +140,15 @@ impl State {
         }
     }
 
+    /// Whether a run that is cut at `end` is listed that far under another rule. A twin whose start may yet move is no proof of that, once
+    /// its own start is final.
+    fn goes_on_as_twin(&self, id: ExcursionId, end: Time) -> bool {
+        let is_previewed = |rule| self.is_previewed(id.depot, rule);
+        let is_proof = |rule| !is_previewed(rule) || is_previewed(id.rule) || self.is_as_release_0_4;
+        let mut twins = self.twins(id, is_previewed(id.rule));
+        twins.any(|(rule, ending)| is_proof(rule) && ending.is_none_or(|(own, is_cut)| is_cut && own >= end))
+    }
+
     /// Call once a report's events have been taken, and what it has overtaken has been cut. It lists the repeats that are other runs.
     pub(super) fn review_repeats(&mut self, (depot, relabels): (DepotId, &Relabels), ended: Vec<EndedRepeat>) {
         ended.into_iter().for_each(|repeat| self.list_unless_repeat(repeat));
@@ -138,7 +159,7 @@ impl State {
                 None if self.merge_repeat(id, repeat, RunEnd::Open) => {}
                 None => self.list_repeat(id, repeat),
                 // As far as it was followed, it was the listed run.
-                Some(own) if twins.iter().any(|it| it.is_none_or(|(end, is_cut)| is_cut && end >= own)) => {}
+                Some(own) if self.goes_on_as_twin(repeat.place(id), own) => {}
                 Some(end) => self.list_ended_excursion(id, repeat, end, true),
             }
         }

@@ -27,6 +27,13 @@ impl State {
                 }
                 continue;
             }
+            if let Body::Compare(_) | Body::Listed(_) = message.body {
+                if let (Body::Compare(digests), true) = (&message.body, self.hub_of(from) == Some(hub)) {
+                    let body = Body::Listed(self.compare_list(from, digests).into());
+                    self.tell(hub, RootToHub::relayed(from, Relayed { body, ..message }, None));
+                }
+                continue;
+            }
             let may_ask = self.may_ask(hub, from, &message);
             match message.body {
                 Body::Check(..) if may_ask => self.impose_release(message.peer),

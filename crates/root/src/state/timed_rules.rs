@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tiertrack_protocol::Cursor;
 use tiertrack_query::{DepotId, ExcursionEvent, RuleId, Time, Version};
 
 use super::State;
@@ -38,6 +39,22 @@ impl State {
         }
     }
 
+    /// Call once a report has moved a depot's cursor. A rule that it is still looking back for has ended where it first said so. On a full
+    /// disk that is before it can log that it has heard, which is all that its look back will go by.
+    pub(super) fn note_ends_in_look_back(&mut self, depot: DepotId) {
+        let (cursor, rules) = (self.cursor(depot), &self.catalog.rules);
+        if cursor.looking_back.is_none() || self.is_as_release_0_4 {
+            return;
+        }
+        self.timed_ends.rules.retain(|&id, _| rules.get(id).is_some());
+        let has_ended = |terms| Cursor { looking_back: None, ..cursor }.is_past_end_of(terms);
+        for (id, _) in rules.all().filter(|(_, rule)| has_ended(rule.terms) && !cursor.is_past_end_of(rule.terms)) {
+            let ends = self.timed_ends.rules.entry(id).or_default();
+            ends.resize(ends.len().max(depot as usize + 1), Time::MAX);
+            ends[depot as usize] = ends[depot as usize].min(cursor.time);
+        }
+    }
+
     /// Call when a command of such a release has made a new version of the catalog, with how far each depot was covered by then.
     pub fn place_rules_by_time(&mut self, covered_to: &[Time]) {
         let (version, by_depot) =
@@ -57,7 +74,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_protocol::{Cursor, Tuning};
+    use tiertrack_protocol::Tuning;
     use tiertrack_query::{Catalog, Extremes, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText, RunEnd, Stage};
 
     use super::*;

@@ -17,7 +17,7 @@ use crate::question::{Column, Condition};
 use crate::trial::come_to_rest;
 use crate::world::World;
 
-fn put(world: &mut World, condition: Condition, held_for: Millis) {
+pub(super) fn put(world: &mut World, condition: Condition, held_for: Millis) {
     put_as(world, "x", condition, held_for);
 }
 
@@ -26,24 +26,24 @@ fn put_as(world: &mut World, name: &str, condition: Condition, held_for: Millis)
     change(world, time, Change::PutRule { name: name.into(), text: rule.text() }, Edit::Rule(name.into(), Some(rule)));
 }
 
-fn read_late(world: &mut World, time: Time) {
+pub(super) fn read_late(world: &mut World, time: Time) {
     world.send(1, &[Reading { sensor: 0, time, value: WARM }]).and_then(|()| world.run_for(5000)).unwrap();
 }
 
 /// The starts of the first sensor's excursions at rest, newest first.
-fn starts(mut world: World) -> Vec<Time> {
+pub(super) fn starts(mut world: World) -> Vec<Time> {
     come_to_rest(&mut world).unwrap_or_else(|error| panic!("{error:#}"));
     let record = world.control.state.excursions();
     record.newest_first(None, false).filter(|it| it.0.sensor == 0).map(|(id, it)| it.start(id)).collect()
 }
 
 /// Its depots get nowhere in looking back, so all that they tell of a new rule is a preview.
-fn slow_to_look_back(plan: Plan) -> World {
+pub(super) fn slow_to_look_back(plan: Plan) -> World {
     let look_back = Pace { passes: 0, before_report: 0, ..Pace::default() };
     hushed(Plan { look_back, true_clocks: true, ..plan })
 }
 
-fn finish_looking_back(mut world: World) -> World {
+pub(super) fn finish_looking_back(mut world: World) -> World {
     world.sites.iter_mut().for_each(|site| site.look_back = Pace::default());
     let reboot = |depot| Action::Reboot { depot, error: 0 };
     play(&mut world, &[(MEND, 20_000), (reboot(0), 0), (reboot(1), 20_000)]);

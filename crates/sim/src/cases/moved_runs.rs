@@ -54,8 +54,7 @@ fn a_run_is_listed_past_an_edit_of_its_rule_though_its_sensor_moves_in_the_same_
 }
 
 #[test]
-#[should_panic(expected = "a run that had ended is listed")]
-fn known_issue_a_value_stands_though_a_reading_that_was_passed_on_had_ended_it() {
+fn a_value_does_not_stand_if_a_reading_that_was_passed_on_had_ended_it() {
     let mut world = network(true);
     after(&mut world, Action::cut(OLD, None), 1000);
     let opened = now(&world);
@@ -65,4 +64,19 @@ fn known_issue_a_value_stands_though_a_reading_that_was_passed_on_had_ended_it()
     world.run_for(25_000).unwrap();
     after(&mut world, Action::Mend { node: OLD }, 40_000);
     assert!(excursion_starts(&world).is_empty(), "a run that had ended is listed");
+}
+
+#[test]
+fn a_value_stands_through_a_move_if_no_reading_ends_it_in_time() {
+    for (wait, value) in [(4000, WARM), (16_000, COLD)] {
+        let mut world = network(true);
+        after(&mut world, Action::cut(OLD, None), 1000);
+        let opened = now(&world);
+        send(&mut world, 0, &[(opened, WARM)]);
+        move_truck(&mut world, (0, 1), wait);
+        send(&mut world, 0, &[(opened + wait, value)]);
+        world.run_for(25_000).unwrap();
+        after(&mut world, Action::Mend { node: OLD }, 40_000);
+        assert!(excursion_starts(&world).contains(&opened));
+    }
 }

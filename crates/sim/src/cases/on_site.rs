@@ -11,7 +11,8 @@ use tiertrack_root::{Acknowledgement, Change};
 
 use super::HOME;
 use super::fixtures::{
-    BACKUP, COLD, CUT, MEND, RESTORE, START, WARM, WIPE, change, delete_rule, hushed, now, plan, play, put_rule, read,
+    BACKUP, COLD, CUT, DEPOT, MEND, RESTORE, START, WARM, WIPE, change, delete_rule, hushed, now, plan, play, put_rule,
+    read,
 };
 use crate::action::Action;
 use crate::clock::HOUR;
@@ -49,7 +50,7 @@ pub(super) fn write(world: &mut World, note: &str) -> String {
 }
 
 /// Each excursion's id and notes, at rest.
-fn at_root(mut world: World) -> Vec<(String, String)> {
+pub(super) fn at_root(mut world: World) -> Vec<(String, String)> {
     come_to_rest(&mut world).unwrap();
     assert_eq!(world.sites[1].listing().unwrap().unsent_notes(), 0);
     let (catalog, record) = (world.control.state.catalog(), world.control.state.excursions());
@@ -239,7 +240,17 @@ fn a_run_is_cut_at_its_rules_end_though_it_ended_under_a_hub_that_had_not_heard_
                 .and_then(|it| it.extent.end.and(Some(it.extent.is_cut))),
         );
     }
-    assert_eq!(are_cut, [None, Some(false), Some(true)]);
+    assert_eq!(are_cut[..2], [None, Some(false)]);
+
+    // The judges know nothing of these readings.
+    world.has_own_checker = true;
+    play(&mut world, &[(Action::Kill { node: DEPOT }, 0)]);
+    *world.sites[1].disk() = depot.log().copy();
+    world.sites[1].disk().side_files = files;
+    play(&mut world, &[(MEND, 2000), (START, 30_000)]);
+    let listed = Vec::from_iter(world.control.state.excursions().newest_first(None, false).map(|it| it.1.extent(it.0)));
+    assert!(listed.len() == 1 && listed[0].is_cut, "{listed:?}");
+    assert_eq!(Vec::from_iter(at_depot(&world).iter().map(|it| it.extent)), listed);
 }
 
 /// It looks back again, and has got further or less far by its first report.
@@ -267,8 +278,7 @@ fn roots_that_are_restored_from_before_a_rule_give_a_run_the_same_id() {
 }
 
 #[test]
-#[should_panic(expected = "the depot has another id")]
-fn known_issue_a_rebuilt_depot_gives_a_run_from_before_its_rule_another_id() {
+fn a_rebuilt_depot_gives_a_run_from_before_its_rule_the_roots_id() {
     let look_back = Pace { slice: 24, passes: 1, before_report: 1, rest: Duration::from_millis(500) };
     let mut world = hushed(Plan { has_staff: true, look_back, ..plan() });
     let stay_warm = |world: &mut World| (0..200).for_each(|_| read(world, 0, WARM, 1000));
@@ -281,8 +291,7 @@ fn known_issue_a_rebuilt_depot_gives_a_run_from_before_its_rule_another_id() {
 }
 
 #[test]
-#[should_panic(expected = "a depot's list is not the roots'")]
-fn known_issue_a_run_can_have_another_id_at_its_depot_if_its_rule_changes_twice_in_an_outage() {
+fn a_run_has_the_roots_ids_if_its_rule_changes_twice_in_an_outage() {
     let slow = Pace { slice: 2, passes: 1, before_report: 1, rest: Duration::from_millis(300) };
     let changes = [&[19_000, 5000][..], &[5000, 19_000], &[19_000, 8000, 5000], &[19_000, 5000, 8000]];
     for (look_back, held_for) in [slow, Pace::default()].into_iter().flat_map(|pace| changes.map(|it| (pace, it))) {

@@ -129,6 +129,8 @@ fn a_restore_keeps_the_end_of_an_excursion_that_a_move_had_cut() {
 
 fn each_rule_keeps_its_excursion(is_changed_thrice: bool, slice: u64) {
     let mut world = backed_up();
+    // Every real depot keeps a list of its own.
+    world.plan.has_staff = true;
     world.sites[1].look_back = Pace { slice, passes: 1, before_report: 1, rest: Duration::from_millis(300) };
     play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 20_000), (BackupRoots, 0)]);
     let stay_warm = |world: &mut World, seconds| (0..seconds).for_each(|_| read(world, 0, WARM, 1000));
@@ -151,8 +153,7 @@ fn each_rule_keeps_its_excursion(is_changed_thrice: bool, slice: u64) {
 }
 
 #[test]
-#[should_panic(expected = "other excursions are listed")]
-fn known_issue_a_restore_changes_excursions_ids_after_three_changes_of_their_rule() {
+fn a_restore_keeps_excursions_ids_after_three_changes_of_their_rule() {
     SLICES.into_iter().for_each(|slice| each_rule_keeps_its_excursion(true, slice));
 }
 
@@ -213,14 +214,12 @@ fn a_run_is_judged_as_it_was(then: Option<Millis>, later: Option<Millis>) {
 }
 
 #[test]
-#[should_panic(expected = "it is judged anew")]
-fn known_issue_a_restore_drops_an_excursion_from_before_its_sensor_had_an_uploads_every() {
+fn a_restore_drops_no_excursion_from_before_its_sensor_had_an_uploads_every() {
     a_run_is_judged_as_it_was(None, Some(HOUR));
 }
 
 #[test]
-#[should_panic(expected = "it is judged anew")]
-fn known_issue_a_restore_invents_an_excursion_from_when_its_sensor_had_an_uploads_every() {
+fn a_restore_invents_no_excursion_from_when_its_sensor_had_an_uploads_every() {
     a_run_is_judged_as_it_was(Some(HOUR), None);
 }
 

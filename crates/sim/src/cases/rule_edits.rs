@@ -3,7 +3,9 @@
 use tiertrack_query::{Extent, Profile, Reading, Time};
 
 use super::fixtures::{COLD, WARM, hushed, now, plan, put_rule, read};
+use super::listings::put;
 use crate::plan::Plan;
+use crate::question::Condition;
 use crate::trial::come_to_rest;
 use crate::world::World;
 
@@ -63,13 +65,27 @@ fn after_late_readings(late: &[(Time, i64)]) -> Vec<(Time, i64)> {
 }
 
 #[test]
-#[should_panic(expected = "the depot and the roots differ")]
-fn known_issue_a_late_reading_after_an_edit_is_left_out_of_its_excursion() {
+fn a_late_reading_after_an_edit_is_in_its_excursion() {
     assert_eq!(after_late_readings(&[(5000, 30_000)]), [(0, 30_000)]);
 }
 
 #[test]
-#[should_panic(expected = "the run is listed again")]
-fn known_issue_a_late_reading_after_an_edit_lists_its_run_again() {
+fn a_late_reading_after_an_edit_widens_its_excursion() {
     assert_eq!(after_late_readings(&[(-1000, WARM)]), [(-1000, WARM)], "the run is listed again");
+}
+
+/// The frost ends at the same reading as the warm run did.
+#[test]
+fn a_late_run_of_another_condition_is_listed_by_itself() {
+    let mut world = hushed(Plan { has_staff: true, ..plan() });
+    put(&mut world, Condition::Between(5, 100), 5000);
+    read(&mut world, 0, WARM, 10_000);
+    let start = now(&world);
+    [9000, 9000, WARM].into_iter().for_each(|value| read(&mut world, 0, value, 10_000));
+    put(&mut world, Condition::Between(-100, -2), 5000);
+    world.run_for(10_000).unwrap();
+    let late = [12_000, 18_000].map(|offset| Reading { sensor: 0, time: start + offset, value: -5000 });
+    world.send(1, &late).and_then(|()| world.run_for(40_000)).unwrap();
+    let listed = Vec::from_iter(uncut(&world).iter().map(|it| (it.start - start, it.extremes.min)));
+    assert_eq!(listed, [(0, 9000), (12_000, -5000)]);
 }

@@ -1,6 +1,8 @@
 //! A unit is warm for longer than its rule allows, and no excursion shows that.
 
-use super::fixtures::{COLD, CUT, DEPOT, START, WARM, delete_rule, now, play, read};
+use std::collections::BTreeSet;
+
+use super::fixtures::{COLD, CUT, DEPOT, MEND, START, WARM, delete_rule, now, play, read};
 use super::on_site::{at_depot, staffed};
 use crate::action::Action;
 use tiertrack_query::{Millis, Reading};
@@ -11,12 +13,23 @@ fn the_siren_sounds_after_a_power_cut(error: Millis) {
     read(&mut world, 0, COLD, 1000);
     let (off, set_clock) = (Action::Unplug { node: DEPOT }, Action::SetClock { node: DEPOT, error });
     play(&mut world, &[(CUT, 0), (off, 130_000), (set_clock, 0), (START, 15_000)]);
-    for _ in 0..40 {
+    let mut ids = BTreeSet::new();
+    // By the end, the first readings have come due and count.
+    for second in 0..100 {
         let receipt = world.send_to(DEPOT, &[Reading { sensor: 0, time: now(&world), value: WARM }]).unwrap();
         assert!(receipt.is_some_and(|it| it.rejected.is_empty()));
-        world.run_for(1000).unwrap();
+        for _ in 0..4 {
+            world.run_for(250).unwrap();
+            assert!(
+                (5..7).contains(&second) || at_depot(&world).len() == usize::from(second > 5),
+                "the siren is wrong at {second}"
+            );
+            ids.extend(at_depot(&world).into_iter().map(|it| it.id));
+        }
     }
-    assert_eq!(at_depot(&world).len(), 1, "the siren is silent");
+    play(&mut world, &[(MEND, 30_000)]);
+    let (record, catalog) = (world.control.state.excursions(), world.control.state.catalog());
+    assert_eq!(ids, record.open().map(|id| record.text_of(catalog, id)).collect());
 }
 
 #[test]
@@ -25,15 +38,13 @@ fn a_cut_off_depot_that_boots_with_a_true_clock_sounds_its_siren() {
 }
 
 #[test]
-#[should_panic(expected = "the siren is silent")]
-fn known_issue_a_cut_off_depot_that_boots_with_a_slow_clock_sounds_no_siren() {
+fn a_cut_off_depot_that_boots_with_a_slow_clock_sounds_its_siren() {
     the_siren_sounds_after_a_power_cut(-128_000);
 }
 
 /// The sensor's clock has jumped ahead, so the later part is dated after the rule's end.
 #[test]
-#[should_panic(expected = "nothing listed overlaps it")]
-fn known_issue_a_run_that_a_late_reading_splits_off_after_a_cut_is_not_listed() {
+fn a_cut_excursion_takes_in_a_run_that_a_late_reading_has_split_off() {
     let mut world = staffed();
     (0..2).for_each(|_| read(&mut world, 0, WARM, 10_000));
     let later_part = now(&world) + 40_000;

@@ -10,7 +10,6 @@ use anyhow::{Context, Result, ensure};
 use tiertrack_query::{Extremes, Reading, Time};
 
 use super::Rule;
-use crate::gap::{Gap, Gaps};
 use crate::roster::Sensor;
 use crate::truth::{Fact, Logged};
 
@@ -32,6 +31,14 @@ impl Shown {
 
 /// By the sensor and the start that are in their ids.
 pub type Listing = BTreeMap<(usize, Time), Shown>;
+
+/// The rules that have replaced one. A late reading that they see adds its value to an excursion that has ended, and moves its start or
+/// its end only under the same condition.
+#[derive(Clone, Copy, Default)]
+pub struct Heirs {
+    pub exist: bool,
+    pub share_condition: bool,
+}
 
 /// One rule over one stay.
 pub struct Runs<'a> {
@@ -89,7 +96,14 @@ impl Runs<'_> {
     }
 
     /// `listed` are this stay's under this rule, of which `before` were there at the last check. `twins` are under other rules of its name.
-    pub fn check(&self, listed: &Listing, before: &Listing, twins: &[Shown], gaps: &mut Gaps) -> Result<()> {
+    /// `unended` also has the readings that were logged after the rule's end.
+    pub fn check(
+        &self,
+        listed: &Listing,
+        before: &Listing,
+        twins: &[Shown],
+        (heirs, unended): (Heirs, &Runs),
+    ) -> Result<()> {
         let readings = Vec::from_iter(self.facts.iter().map(|it| it.1.logged.reading));
         let mut uncut = Vec::from_iter(listed.values().copied().filter(|it| !it.is_cut));
         uncut.sort_by_key(|it| it.start);
@@ -100,14 +114,7 @@ impl Runs<'_> {
         for run in runs.iter().filter(|run| self.is_due(run)) {
             let (first, last) = (readings[run.start].time, readings[run.end - 1].time);
             let is_listed = listed.values().chain(twins).any(|it| it.overlaps(first, last));
-            let is_after_a_cut =
-                || listed.iter().any(|(id, it)| it.is_cut && self.is_over && self.was_followed(id.1, first));
-            gaps.extend((!is_listed).then_some(Gap::SplitOffAfterCut));
-            ensure!(
-                is_listed || is_after_a_cut(),
-                "a true run is not listed: from {:?} to {last}, among {listed:?}",
-                readings[run.start]
-            );
+            ensure!(is_listed, "a true run is not listed: from {:?} to {last}, among {listed:?}", readings[run.start]);
             let over_it = uncut.iter().filter(|it| it.overlaps(first, last)).count();
             ensure!(over_it <= 1, "a true run is listed twice: from {first} to {last}, among {listed:?}");
         }
@@ -117,28 +124,26 @@ impl Runs<'_> {
             if before.get(id) == Some(shown) {
                 continue;
             }
-            let has_happened =
-                self.has_ever(shown.start, true) && (before.contains_key(id) || self.was_excursion_at(id.1));
-            ensure!(has_happened, "an excursion is listed that did not happen: {id:?}, {shown:?}");
             let end = shown.end.filter(|_| !shown.is_cut);
-            ensure!(end.is_none_or(|end| self.has_ever(end, false)), "an excursion ends wrongly: {id:?}, {shown:?}");
+            let [for_bounds, for_values] =
+                [heirs.share_condition, heirs.exist].map(|sees| if sees && end.is_some() { unended } else { self });
+            let has_happened =
+                for_bounds.has_ever(shown.start, true) && (before.contains_key(id) || self.was_excursion_at(id.1));
+            ensure!(has_happened, "an excursion is listed that did not happen: {id:?}, {shown:?}");
+            ensure!(
+                end.is_none_or(|end| for_bounds.has_ever(end, false)),
+                "an excursion ends wrongly: {id:?}, {shown:?}"
+            );
             // A reading that fails, and is the newest when it comes, ends any excursion for good.
             let in_order = self.facts.iter().filter(|it| it.1.next.is_none()).map(|it| it.1.logged.reading.time);
             let mut inside = in_order.filter(|&time| !shown.is_cut && shown.overlaps(time, time));
             ensure!(inside.all(|time| self.has_ever(time, true)), "two runs are listed as one: {id:?}, {shown:?}");
-            let within = || readings.iter().filter(|it| (shown.start..=end.unwrap_or(Time::MAX)).contains(&it.time));
+            let seen = || for_values.facts.iter().map(|it| it.1.logged.reading);
+            let within = || seen().filter(|it| (shown.start..=end.unwrap_or(Time::MAX)).contains(&it.time));
             let has_had = [shown.extremes.min, shown.extremes.max].map(|value| within().any(|it| it.value == value));
             ensure!(has_had == [true; 2], "an excursion's extremes are wrong: {id:?}, {shown:?}");
         }
         Ok(())
-    }
-
-    /// Whether the readings that came in order make one run from this start until that time. What ends a stay or a rule is dated by the
-    /// root, and the depot may have followed the run for longer. A late reading can then split off a part that is all after the cut.
-    fn was_followed(&self, start: Time, until: Time) -> bool {
-        let in_order = self.facts.iter().map(|it| it.1).filter(|it| it.next.is_none());
-        let mut between = in_order.filter(|it| start < it.logged.reading.time && it.logged.reading.time < until);
-        start <= until && between.all(|it| self.holds(it.logged.reading, it.previous))
     }
 
     /// Whether the reading of this time has ever given this verdict, after any of those that have come just before it.
@@ -216,7 +221,7 @@ mod tests {
         facts.sort_by_key(|it| it.1.logged.reading.time);
         let is_over = listed.values().any(|it| it.is_cut);
         let runs = Runs { rule: &rule, sensors: &roster.depots[0].sensors, facts, since: None, is_over };
-        let verdict = runs.check(&listed, &Listing::new(), &[], &mut Gaps::new());
+        let verdict = runs.check(&listed, &Listing::new(), &[], (Heirs::default(), &runs));
         verdict.err().map(|error| error.to_string().split(':').next().unwrap().to_owned())
     }
 
@@ -235,10 +240,10 @@ mod tests {
     }
 
     #[test]
-    fn a_cut_excuses_only_what_a_late_reading_has_split_off_its_own_run() {
+    fn a_cut_excuses_no_run_that_is_dated_after_it() {
         let cut =
             || Listing::from_iter(listing(&[(10, 25)]).into_iter().map(|(id, it)| (id, Shown { is_cut: true, ..it })));
-        assert_eq!(judge_listing(&[10, 20, 40, 50, -30], cut()), None);
+        assert_eq!(judge_listing(&[10, 20, 40, 50, -30], cut()).unwrap(), "a true run is not listed");
         assert_eq!(judge_listing(&[10, 20, -30, 50, 40], cut()).unwrap(), "a true run is not listed");
     }
 

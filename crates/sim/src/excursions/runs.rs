@@ -54,7 +54,7 @@ impl Ruling {
     }
 
     /// Where a depot reported a sensor's retirement, if that was before the rule began. Its runs are then among those that "may also" be listed.
-    fn retired_before_it_began(&self, sensor: &Sensor, truth: &DepotTruth) -> Option<Time> {
+    pub(super) fn retired_before_it_began(&self, sensor: &Sensor, truth: &DepotTruth) -> Option<Time> {
         let first = truth.reports().iter().find(|it| Some(it.cursor.fleet) >= sensor.retired_in)?;
         (first.cursor.version < self.born && first.at <= self.began_at? + TOLERANCE).then_some(first.cursor.time)
     }

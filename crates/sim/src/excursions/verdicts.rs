@@ -1,9 +1,11 @@
 //! Compares what is listed under one rule at one depot with its runs.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use tiertrack_query::Time;
 
-use super::disorder::{Listing, Runs};
+use super::disorder::{Heirs, Listing, Runs};
 use super::{Ruling, Run, Scene, Twins, disorder};
 use crate::clock::DAY;
 use crate::gap::{Gap, Gaps};
@@ -14,7 +16,7 @@ impl Ruling {
     pub(super) fn judge(
         &mut self,
         depot: usize,
-        (mut listed, twins): (Listing, &Twins),
+        (mut listed, twins, heirs): (Listing, &Twins, Heirs),
         scene: &Scene,
         tally: &mut [u64; 4],
         gaps: &mut Gaps,
@@ -25,7 +27,7 @@ impl Ruling {
             return self.judge_preview(depot, (listed, twins), scene, gaps);
         }
         let all = listed.len();
-        let disordered = self.judge_disorder(depot, &mut listed, twins, scene, gaps)?;
+        let disordered = self.judge_disorder(depot, &mut listed, twins, heirs, scene)?;
         tally[3] += (all - listed.len()) as u64;
 
         let by_spell = |(sensor, start)| (self.spell_of(entry, sensor), start);
@@ -94,10 +96,15 @@ impl Ruling {
         depot: usize,
         listed: &mut Listing,
         twins: &Twins,
+        heirs: Heirs,
         scene: &Scene,
-        gaps: &mut Gaps,
     ) -> Result<Vec<(usize, usize)>> {
-        let (trail, truth, entry) = (&mut self.trails[depot], &scene.truths[depot], &scene.roster.depots[depot]);
+        let (truth, entry) = (&scene.truths[depot], &scene.roster.depots[depot]);
+        // By stay, where its last number was retired, if that was before the rule began.
+        let over_at = |sensor: &Sensor| sensor.retired_in.and_then(|_| self.retired_before_it_began(sensor, truth));
+        let sensors = entry.sensors.iter().enumerate();
+        let over_at = BTreeMap::from_iter(sensors.map(|(no, sensor)| (entry.first_of_stay(no), over_at(sensor))));
+        let trail = &mut self.trails[depot];
         trail.listings.resize_with(truth.stays.len(), Default::default);
         let is_promised = trail.heard_at.is_some() && !trail.was_left_out;
         let mut disordered = Vec::new();
@@ -123,13 +130,13 @@ impl Ruling {
                         self.until.is_none_or(|until| logged.logged_at <= until)
                             && !(trail.is_dropped && self.ended.is_some_and(|(ended, _)| logged.fleet > ended))
                     };
-                    let facts =
-                        stay.by_time.iter().map(|&index| (index, &truth.facts[index])).filter(|it| is_under_it(it.1));
-                    let since = if is_promised { self.since } else { Some(Time::MAX) };
-                    let runs =
-                        Runs { rule: &self.rule, sensors: &entry.sensors, facts: facts.collect(), since, is_over };
+                    let all = Vec::from_iter(stay.by_time.iter().map(|&index| (index, &truth.facts[index])));
+                    let facts = all.iter().copied().filter(|it| is_under_it(it.1)).collect();
+                    let since = if is_promised { self.since.max(over_at[&stay.first_number]) } else { Some(Time::MAX) };
+                    let runs = Runs { rule: &self.rule, sensors: &entry.sensors, facts, since, is_over };
                     let twins = twins.range((stay.first_number, 0)..=(stay.first_number, Time::MAX));
-                    runs.check(&own, before, &Vec::from_iter(twins.flat_map(|it| it.1).copied()), gaps)?;
+                    let twins = Vec::from_iter(twins.flat_map(|it| it.1).copied());
+                    runs.check(&own, before, &twins, (heirs, &Runs { facts: all, ..runs }))?;
                 }
             }
             *before = own;

@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use super::{Events, ExcursionEvent, ExcursionFinder, RunSearch, explain};
-use crate::{Floor, Layout, Log, Monitor, Relabels, RuleId, Time};
+use super::{Events, ExcursionEvent, ExcursionFinder, Extremes, RunSearch, explain};
+use crate::{Floor, Layout, Log, Logged, Monitor, Relabels, RuleId, SensorNo, Time};
 
 pub struct Follower {
     layout: Arc<Layout>,
@@ -70,6 +70,21 @@ impl Follower {
     /// Whether it has found a run that may have begun in a gap of the log, since this was last asked.
     pub fn take_met_gap(&mut self) -> bool {
         std::mem::take(&mut self.has_met_gap)
+    }
+
+    /// The first reading and the extremes of a sensor's run in progress, however short that is.
+    pub fn run_of(&self, rule: RuleId, sensor: SensorNo) -> Option<(Logged, Extremes)> {
+        let tracks = self.finder.places_in_stay(sensor).into_iter().map(|place| &self.finder.tracks[place]);
+        let mut own = tracks.filter(|it| self.finder.monitors[it.monitor].rule == rule && it.follows(sensor));
+        own.next()?.run().map(|run| (run.first, run.extremes))
+    }
+
+    /// Has it tell of the next reading that fails a rule, since an excursion is open that it may not have found itself.
+    pub fn expect_end(&mut self, rule: RuleId, sensor: SensorNo) {
+        let monitors = &self.finder.monitors;
+        let mut places = self.finder.places_in_stay(sensor);
+        places.retain(|place| monitors[self.finder.tracks[*place].monitor].rule == rule);
+        places.into_iter().for_each(|place| self.finder.tracks[place].is_in_doubt = true);
     }
 
     /// Moves towards `to` by about so many readings at `most`. Returns the events, and how many it read. After an error it must be dropped.

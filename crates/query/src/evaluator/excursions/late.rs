@@ -214,7 +214,12 @@ impl Search<'_> {
                 continue;
             }
             let (from, is_covered) = unchanged.get_or_insert((reading.time, false));
-            *is_covered |= Some(reading.logged_at) > self.monitor.terms.since;
+            let is_under_rule = Some(reading.logged_at) > self.monitor.terms.since;
+            // A preview has listed only what is long enough without the readings from before its rule.
+            if self.track.lacks_start && reading.time > reached && is_under_rule != *is_covered {
+                (*from, *is_covered) = (reading.time, is_under_rule);
+            }
+            *is_covered |= is_under_rule;
             if (reading.time - *from).abs() >= if *is_covered { self.monitor.terms.held_for } else { LONGEST_FOR } {
                 return Ok((reading.time, RunEnd::After(reading.time)));
             }
@@ -233,8 +238,13 @@ impl Search<'_> {
         self.with_previous(self.series.before(time)?)
     }
 
+    /// The first reading after a gap is in a run too, as it is for [`Track::extend_back`], unless the rule needs its `previous`.
     fn with_previous(&self, reading: Option<Numbered>) -> io::Result<Option<Pair>> {
-        reading.map(|reading| Ok((reading, self.series.before(reading.time)?))).transpose()
+        let Some(reading) = reading else { return Ok(None) };
+        match self.series.before(reading.time) {
+            Err(error) if is_gone(&error) && !self.monitor.predicate.reads_previous() => Ok(Some((reading, None))),
+            previous => Ok(Some((reading, previous?))),
+        }
     }
 }
 

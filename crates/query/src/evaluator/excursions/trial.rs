@@ -65,10 +65,19 @@ impl RuleTrial {
     pub fn finder<'a>(&self, text: impl Fn(&str) -> &'a str, profile: Profile) -> Option<RunFinder> {
         let text = |label| text(self.schema.name(label));
         let predicate = Some(self.condition.residue(&text)).filter(|it| it.can_hold())?;
-        let (terms, sensors, period_changes) = (self.terms, vec![0], Vec::new());
+        let (terms, sensors, (period_changes, former_waits)) = (self.terms, vec![0], Default::default());
         let (is_periodic, uploads_every) = (profile.period.is_some(), profile.uploads_every);
         Some(RunFinder {
-            monitor: Monitor { rule: 0, terms, predicate, is_periodic, uploads_every, sensors, period_changes },
+            monitor: Monitor {
+                rule: 0,
+                terms,
+                predicate,
+                is_periodic,
+                uploads_every,
+                sensors,
+                period_changes,
+                former_waits,
+            },
             track: Track::default(),
             events: Events::default(),
             first_failure: None,

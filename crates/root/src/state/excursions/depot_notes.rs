@@ -2,19 +2,26 @@
 //!
 //! A depot sends each until it hears that the roots have it, and again after a restore. Only it knows who wrote a note, so it is trusted
 //! for that, on its own excursions and those that it took for its own before it heard of a move. The audit log names the depot.
+//!
+//! A note may be on a run that is not listed, as when its sensor had moved and its readings have yet to count at the new depot. The
+//! audit log shows it, and it is kept until its run is listed.
+
+use std::collections::BTreeSet;
 
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::notes::DepotNote;
 use tiertrack_protocol::relay::Outcome;
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::CLOCK_TOLERANCE;
-use tiertrack_query::DepotId;
+use tiertrack_query::{DepotId, ExcursionEvent};
 
 use super::ExcursionId;
 use crate::State;
 
 /// A depot may add this much at once, and gets it back over a day. It is some 5,000 notes of a sentence each.
 const BYTES_A_DAY: i64 = 1 << 20;
+/// Of one depot's notes that match no excursion. It keeps any more itself.
+const MOST_UNMATCHED_BYTES: usize = 1 << 16;
 const DAY: Duration = Duration::from_secs(86_400);
 /// What a note's entry in the audit log takes beside its words.
 const ENTRY_BYTES: usize = 100;
@@ -22,24 +29,84 @@ const ENTRY_BYTES: usize = 100;
 impl State {
     /// [`Outcome::Unknown`] has the depot try again later.
     pub(in crate::state) fn take_depot_note(&mut self, depot: DepotId, note: &DepotNote) -> Outcome {
-        let found = self.subject_of(depot, note).and_then(|id| Some((id, self.excursions.get(id)?)));
-        let (Some((id, excursion)), given) = (found, &note.acknowledgement) else { return Outcome::Unknown };
-        if excursion.notes().any(|it| it.repeats(given)) {
+        // The one that it names may be yet to come.
+        let has_all = note.listed_to <= self.cursor(depot).time && self.cursor(depot).looking_back.is_none();
+        let found = self.subject_of(depot, note).filter(|&(_, is_named)| is_named || has_all);
+        let Some((id, excursion)) = found.and_then(|(id, _)| Some((id, self.excursions.get(id)?))) else {
+            return if has_all && !self.is_as_release_0_4 {
+                self.keep_unmatched(depot, note)
+            } else {
+                Outcome::Unknown
+            };
+        };
+        if excursion.notes().any(|it| it.repeats(&note.acknowledgement)) {
             return Outcome::Taken;
-        } else if given.lacks_room(excursion.notes()).is_some() {
+        } else if note.acknowledgement.lacks_room(excursion.notes()).is_some() {
             return Outcome::Conflict;
         } else if !self.charge_for_note(depot, note.size() + ENTRY_BYTES) {
             return Outcome::Unknown;
         }
-        let who = format!("depot {}", self.catalog.depots[depot as usize].name);
-        let what = format!("acknowledged {} for {}: {}", self.title_of(id), given.by, given.note);
-        self.access.record(AuditEntry { time: self.ticked_at.unwrap_or(given.at), who, what });
-        self.excursions.insert_note(id, given.clone().into());
+        self.add_depot_note(depot, id, note);
         Outcome::Taken
     }
 
+    fn add_depot_note(&mut self, depot: DepotId, id: ExcursionId, note: &DepotNote) {
+        self.audit_depot_note(depot, &self.title_of(id), note);
+        self.excursions.insert_note(id, note.acknowledgement.clone().into());
+    }
+
+    fn audit_depot_note(&mut self, depot: DepotId, title: &str, DepotNote { acknowledgement: given, .. }: &DepotNote) {
+        let who = format!("depot {}", self.catalog.depots[depot as usize].name);
+        let what = format!("acknowledged {title} for {}: {}", given.by, given.note);
+        self.access.record(AuditEntry { time: self.ticked_at.unwrap_or(given.at), who, what });
+    }
+
+    fn keep_unmatched(&mut self, depot: DepotId, note: &DepotNote) -> Outcome {
+        let is_same = |(at, kept): &(DepotId, DepotNote)| {
+            (*at, &kept.excursion) == (depot, &note.excursion) && kept.acknowledgement.repeats(&note.acknowledgement)
+        };
+        if self.excursions.unmatched_notes.get(&note.sensor).is_some_and(|kept| kept.iter().any(is_same)) {
+            return Outcome::Taken;
+        }
+        let kept = self.excursions.unmatched_notes.values().flatten().filter(|it| it.0 == depot);
+        let has_room = kept.map(|it| it.1.size()).sum::<usize>() + note.size() <= MOST_UNMATCHED_BYTES;
+        let was_there = |place| {
+            self.excursions.retired_at.get(place).is_none_or(|&at| at >= note.acknowledgement.at - CLOCK_TOLERANCE)
+        };
+        let places = self.catalog.places_of([&*note.sensor]);
+        let has_had_it = places.iter().any(|place| place.0 == depot && was_there(place));
+        if !(has_room && has_had_it && self.charge_for_note(depot, note.size() + 2 * ENTRY_BYTES)) {
+            return Outcome::Unknown;
+        }
+        let title = format!("{} of {} under {}, which is not listed,", note.excursion, note.sensor, note.rule);
+        self.audit_depot_note(depot, &title, note);
+        self.excursions.unmatched_notes.entry(note.sensor.clone()).or_default().push((depot, note.clone()));
+        Outcome::Taken
+    }
+
+    /// Call once a depot's events have been taken.
+    pub(super) fn attach_unmatched_notes(&mut self, depot: DepotId, events: &[ExcursionEvent]) {
+        let sensors = &self.catalog.depots[depot as usize].sensors;
+        let names = events.iter().filter_map(|event| Some(&sensors.get(usize::from(event.sensor))?.name));
+        for name in BTreeSet::from_iter(names.filter(|&it| self.excursions.unmatched_notes.contains_key(it)).cloned()) {
+            let mut kept = self.excursions.unmatched_notes.remove(&name).unwrap_or_default();
+            kept.retain(|(made_at, note)| {
+                let Some((id, _)) = self.subject_of(*made_at, note) else { return true };
+                let (given, notes) =
+                    (&note.acknowledgement, || self.excursions.get(id).into_iter().flat_map(|it| it.notes()));
+                let (is_new, has_room) = (!notes().any(|it| it.repeats(given)), given.lacks_room(notes()).is_none());
+                if is_new && has_room {
+                    self.add_depot_note(*made_at, id, note);
+                }
+                is_new && !has_room
+            });
+            self.excursions.unmatched_notes.extend((!kept.is_empty()).then_some((name, kept)));
+        }
+    }
+
     /// The excursion with a note's id, or else the one that has the same run. If the roots have that in parts, it is the part that has its start.
-    fn subject_of(&self, depot: DepotId, note: &DepotNote) -> Option<ExcursionId> {
+    /// Also whether it has that id.
+    fn subject_of(&self, depot: DepotId, note: &DepotNote) -> Option<(ExcursionId, bool)> {
         let (record, places) = (&self.excursions, self.catalog.places_of([&*note.sensor]));
         let had_it_until = places.iter().filter(|it| it.0 == depot).filter_map(|it| record.retired_at.get(it)).max();
         let rules = || record.rules.iter().filter(|it| it.1.name == note.rule);
@@ -58,9 +125,7 @@ impl State {
                 id,
             ))
         });
-        // The one that it names may be yet to come.
-        let has_all = note.listed_to <= self.cursor(depot).time && self.cursor(depot).looking_back.is_none();
-        fits.max().filter(|&(is_named, ..)| is_named || has_all).map(|(.., id)| id)
+        fits.max().map(|(is_named, .., id)| (id, is_named))
     }
 
     fn charge_for_note(&mut self, depot: DepotId, bytes: usize) -> bool {

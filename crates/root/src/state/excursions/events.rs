@@ -34,6 +34,9 @@ impl State {
         if was_over || !is_news && (has_ended || is_retired && !is_looked_back_to) {
             return;
         }
+        // A look back also tells of runs that came in order, and from any of their readings.
+        let may_be_late = is_news && rule.terms.born <= before.looked_back() && !self.is_as_release_0_4;
+        let held_for = rule.terms.held_for;
         let found = match stage {
             Stage::Confirmed(start) => Some((start, RunEnd::Open)),
             Stage::Found { start, end: RunEnd::Open } if is_retired => {
@@ -76,7 +79,9 @@ impl State {
             let overlapped = self.excursions.overlapping(reach, run.end.limit());
             self.excursions.cut_around(run, relabels.stay(&sensor));
             match (self.merge_run(run, &overlapped), run.end.ending()) {
+                (true, _) if may_be_late => self.excursions.note_part(run, &overlapped, held_for),
                 (true, _) => {}
+                _ if may_be_late && self.widen_under_other_version(run) => {}
                 (false, None) => self.list_or_hold(run.id, run.extremes),
                 (false, Some((end, is_cut))) => {
                     self.list_unless_repeat((run.id, Repeat::new(run.id.start, run.extremes), end, is_cut))

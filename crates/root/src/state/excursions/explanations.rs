@@ -18,8 +18,12 @@ impl State {
         let id = ExcursionId { start: from, depot, sensor, rule };
         let (numbers, broke_at) = (self.run_numbers(&id, report.relabels), self.cursor(depot).broke_at);
         let run = Run { id, numbers, end: RunEnd::Open, extremes: Extremes::default(), broke_at };
+        // Its rule may just have moved the start of an excursion that an earlier version listed.
+        let alike = if from == to && !self.is_as_release_0_4 { self.rules_like(rule) } else { Vec::new() };
         let record = &mut *self.excursions;
-        for id in record.overlapping(run, to + 1) {
+        let widened = numbers.iter().flat_map(|&sensor| record.widened_to(ExcursionId { sensor, ..id }));
+        let widened = Vec::from_iter(widened.filter(|(id, it)| alike.contains(&id.rule) && !it.is_cut).map(|it| it.0));
+        for id in record.overlapping(run, to + 1).into_iter().chain(widened) {
             if let Some(mut extent) = record.get(id).map(|it| it.extent(id)).filter(|it| from <= it.start) {
                 extent.explain(stage);
                 record.reshape(id, extent);

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_query::{DepotId, Extent, Extremes, RuleId, RunEnd, SensorNo, Shared, Time};
+use tiertrack_query::{DepotId, Extent, Extremes, Millis, RuleId, RunEnd, SensorNo, Shared, Time};
 
 use super::{Excursion, ExcursionId, ExcursionRecord};
 use crate::State;
@@ -59,7 +59,7 @@ impl ExcursionRecord {
         rules.flat_map(|(&rule, _)| self.overlapping(run(rule), id.start + 1)).collect()
     }
 
-    fn index_of(&self, depot: DepotId) -> Option<&BTreeSet<IdAtDepot>> {
+    pub(super) fn index_of(&self, depot: DepotId) -> Option<&BTreeSet<IdAtDepot>> {
         let index = self.by_sensor.get_or_init(|| {
             let mut index = BySensor::default();
             self.pages.values().flat_map(|page| page.excursions.keys()).for_each(|&id| index.insert(id));
@@ -99,6 +99,16 @@ impl ExcursionRecord {
         for id in self.overlapping(Run { numbers: &numbers, ..run }, run.end.limit()) {
             let excursion = self.amend(id);
             excursion.is_cut = excursion.end.is_some();
+        }
+    }
+
+    /// Call once a run has been merged. It may be a later part of an open excursion, and be dated after whatever will cut that.
+    pub(super) fn note_part(&mut self, run: Run, overlapped: &[ExcursionId], held_for: Millis) {
+        for &id in overlapped {
+            if self.get(id).is_some_and(|it| it.end.is_none() && it.start(id) < run.id.start) {
+                let it = self.amend(id);
+                it.reaches_to = it.reaches_to.max(Some(run.id.start + held_for));
+            }
         }
     }
 

@@ -87,6 +87,7 @@ impl State {
             return Some(id);
         } else if cursor.is_restored
             || cursor.time < noted_at
+            || self.catalog.rules.get(id.rule).is_some_and(|it| it.terms_at(id.depot).since >= Some(cursor.time))
             || cursor.looking_back.or(cursor.ending).is_some()
             || self.is_absent(id.depot)
         {

@@ -1,0 +1,12 @@
+# A defrost can page just after a rebuild
+
+**Found by** the simulator, in seed 510319.
+
+**How it showed.** A run was confirmed in a rebuilt depot's first report, and was never explained.
+
+**Cause.** The spell began before the saved totals, in log that had not been fetched.
+
+**Still open.** A spell in doubt must page, so the first report is right. Holding it for two hours of log would delay true pages. Keeping spells in the totals needs a new format of those.
+What is left to try is to tell of the explanation once the log has come.
+
+**Test.** The plan of that seed.
