@@ -248,7 +248,12 @@ impl<L: Log> Depot<L> {
             fetcher: Fetcher::default(),
             archiver: Archiver::default(),
             awaits_time_until: None,
-            trust: Trust::new(now, config.boot as ProcessId, note.as_ref().map(|it| it.edition).unwrap_or_default()),
+            trust: Trust::new(
+                now,
+                clock.at(now),
+                config.boot as ProcessId,
+                note.as_ref().map(|it| it.edition).unwrap_or_default(),
+            ),
             parents,
             session: None,
             rest: Default::default(),

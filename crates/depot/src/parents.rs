@@ -228,7 +228,9 @@ impl Parents {
             | DepotToHub::Opening { .. }
             | DepotToHub::Lost { .. }
             | DepotToHub::Held { .. } => true,
-            DepotToHub::Relayed(_) | DepotToHub::WantWarrant(_) | DepotToHub::Pending { .. } => false,
+            DepotToHub::Relayed(_) | DepotToHub::WantWarrant(_) | DepotToHub::Lead(_) | DepotToHub::Pending { .. } => {
+                false
+            }
             DepotToHub::LoggedTo(_) | DepotToHub::Legend(_) | DepotToHub::Records(_) => false,
             DepotToHub::Fetch(_) | DepotToHub::Totals(_) | DepotToHub::MoreRecords => false,
             DepotToHub::Tell { .. }

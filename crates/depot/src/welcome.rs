@@ -80,6 +80,7 @@ impl<L: Log> Depot<L> {
         self.hurry_clock_for_open_cut(now, conn, welcome.heartbeat);
         self.save_note(config, numbering, welcome.restore_id)?;
         self.offer_any_branches(now.mono);
+        self.sign_any_lead(now, conn, &welcome);
         self.held_welcome = Some(HeldWelcome { conn, welcome, rebases: 0 });
         Ok(())
     }

@@ -137,6 +137,7 @@ pub struct Hub {
     arriving_until: Mono,
     accounts: BTreeMap<DepotId, Account>,
     announcer: Announcer,
+    unsent_leads: depots::leads::UnsentLeads,
     wanted_warrants: depots::warrants::WantedWarrants,
     heavy_frames: Option<HeavyFrames>,
     rivals: Rivals,
@@ -195,6 +196,7 @@ impl Hub {
             arriving_until: clock,
             accounts: BTreeMap::new(),
             announcer: Announcer::default(),
+            unsent_leads: BTreeMap::new(),
             wanted_warrants: Default::default(),
             heavy_frames: None,
             rivals: Rivals::default(),
@@ -345,6 +347,7 @@ impl Hub {
         self.look_for_copies();
         self.send_history();
         self.send_held();
+        self.send_leads();
         let warrants_at = self.ask_for_warrants();
         let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
         self.take_back_past_moves();

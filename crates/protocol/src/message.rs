@@ -21,7 +21,7 @@ use crate::rejections::Rejections;
 use crate::relay::{CoveredLog, Relayed};
 use crate::signing::Signature;
 use crate::time::{ClockOffset, Duration, Mono, Wall};
-use crate::warrant::{Mandate, Nonce, Warrant};
+use crate::warrant::{Lead, Mandate, Nonce, Warrant};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silence, Silent, Token, Tuning};
 
 /// The depots that one run of one hub speaks for, or one parked depot. Never reused.
@@ -112,6 +112,8 @@ pub enum DepotToHub {
     MoreRecords,
     /// On any link. Answered with [`HubToDepot::Warrant`], once a root has.
     WantWarrant(Nonce),
+    /// Follows a welcome, if the depot's log may be ahead of the roots' time.
+    Lead(Lead),
 }
 
 /// Asks for part of what is held under the depot's own name.
@@ -386,6 +388,8 @@ pub enum HubToRoot {
     Unsure(String),
     /// For the depots with these names. Answered with [`RootToHub::Warrants`].
     WantWarrants(BTreeMap<String, Nonce>),
+    /// Of the depot with this name. It comes before any cursor that needs it.
+    Lead(String, Lead),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -287,6 +287,9 @@ pub const OWNER_TURN: Duration = secs(60);
 pub const COPY_GONE: Duration = secs(45);
 /// A hub asks for a fresh warrant no more often than the first for any one depot, and sends such asks no more often than the second.
 pub const WARRANT_GAPS: (Duration, Duration) = (secs(2), millis(250));
+/// How far a cursor may be past the roots' time, or its depot's own [word](crate::warrant::Lead): at its hub, and at the roots. That word may have
+/// waited for credit. The roots allow more, so that no depot can get its hub refused.
+pub const UNSIGNED_LEAD: (Duration, Duration) = (secs(50), secs(60));
 /// A held depot is welcomed again this often, and whenever the catalog changes. Each try costs the roots about 100 bytes.
 pub const HELD_RETRY: Duration = Duration::from_millis(20_000);
 /// Restored roots wait this long for a depot that was retired after their backup. Windows must settle within 30 s of their hubs being

@@ -9,7 +9,7 @@ use tiertrack_query::{Branch, Time};
 use crate::inquiry::Question;
 use crate::message::ProcessId;
 use crate::relay::Relayed;
-use crate::signing::{Hash, Notary, Purpose, Signature, hash_of};
+use crate::signing::{Author, Hash, Notary, Purpose, Signature, hash_of};
 
 /// A number that a depot has drawn, and that no hub could have foreseen.
 pub type Nonce = u64;
@@ -32,6 +32,8 @@ pub struct Terms {
     pub is_retired: bool,
     /// The time of the roots' cursor.
     pub covered_to: Time,
+    /// How far the depot's log may have got without a hub's help: the latest time that the roots have shown, or its last [`Lead`], counted on.
+    pub reach: Time,
     /// The number that it answers. That of a place has the depot's process id.
     pub nonce: Option<Nonce>,
     /// The network's time when it was signed, if it was asked for and the roots had one.
@@ -52,6 +54,30 @@ pub struct Edition {
 pub struct Mandate {
     pub time: Time,
     pub signature: Signature,
+}
+
+/// A depot's own word that its log has reached a time, which is ahead of the roots'. They take no cursor that is far ahead without one,
+/// since the log would have to follow it for good. An old one gives nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lead {
+    pub time: Time,
+    pub signature: Signature,
+}
+
+impl Lead {
+    const PURPOSE: Purpose = Purpose("lead 1");
+    /// More than any certificate takes, with its issuer's.
+    const LONGEST_SIGNER: usize = 1024;
+
+    pub fn new(time: Time, depot: &dyn Notary) -> Lead {
+        Lead { time, signature: depot.sign(Lead::PURPOSE, &hash_of(&time)) }
+    }
+
+    pub fn is_from(&self, depot: &str, notary: &dyn Notary) -> bool {
+        crate::validate::is_time(self.time)
+            && self.signature.signer.len() <= Lead::LONGEST_SIGNER
+            && notary.has_signed(Author::Depot(depot), Lead::PURPOSE, &hash_of(&self.time), &self.signature)
+    }
 }
 
 /// All that a root signs for a depot.

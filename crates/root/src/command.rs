@@ -47,6 +47,9 @@ pub enum Command {
         root: RootId,
         time: Time,
         is_behind: bool,
+        /// The roots have yet to choose a time, so `time` is only carried on from when they last ran.
+        #[serde(default)]
+        lacks_time: bool,
     },
     /// Something has happened on one of a root's links. The leader's `clock` read at least this much by then.
     Link {

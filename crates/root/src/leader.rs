@@ -157,6 +157,7 @@ impl Sequencer {
                 root: self.own,
                 time: now.wall.to_time(),
                 is_behind,
+                lacks_time: !self.has_time,
             });
         }
         let silent = self.deadlines.extract_if(.., |_, at| *at <= now.mono);

@@ -4,6 +4,7 @@
 //! Anything else is a **doubt**. It need not be a lie, since clocks step and roots are put back. So the depot guesses nothing, and asks the
 //! roots for a fresh warrant. A welcome waits for that, and a heartbeat is heard without its time.
 
+mod lead;
 mod orders;
 mod time;
 mod welcomes;
@@ -14,11 +15,11 @@ use std::sync::Arc;
 
 use tiertrack_protocol::message::{DepotToHub, HubToDepot, ProcessId};
 use tiertrack_protocol::signing::{Author, Purpose, Signature, hash_of};
-use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::time::{ClockOffset, Mono};
 use tiertrack_protocol::timing::{GIVE_UP, ROOT_TIME_DELAY};
 use tiertrack_protocol::warrant::{Edition, Nonce, Warrant, Word};
 use tiertrack_protocol::{Conn, Now};
-use tiertrack_query::Log;
+use tiertrack_query::{Log, Time};
 
 use self::time::KnownTime;
 use super::Depot;
@@ -33,6 +34,8 @@ pub(super) struct Trust {
     /// Of the config that the depot has.
     pub edition: Edition,
     time: KnownTime,
+    /// How far its log may have got without a hub's help, less the monotonic time.
+    reach: ClockOffset,
     doubts: BTreeMap<Conn, Doubt>,
     nonces_drawn: u64,
     /// The ids of the orders that this process has taken.
@@ -50,9 +53,17 @@ struct Doubt {
 }
 
 impl Trust {
-    pub fn new(now: Now, process: ProcessId, edition: Edition) -> Trust {
+    pub fn new(now: Now, log_time: Time, process: ProcessId, edition: Edition) -> Trust {
         let (doubts, obeyed) = Default::default();
-        Trust { process, edition, time: KnownTime::at_start(now), doubts, nonces_drawn: 0, obeyed }
+        Trust {
+            process,
+            edition,
+            time: KnownTime::at_start(now),
+            reach: ClockOffset::new(log_time, now.mono),
+            doubts,
+            nonces_drawn: 0,
+            obeyed,
+        }
     }
 }
 

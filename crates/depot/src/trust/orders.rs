@@ -5,6 +5,7 @@ use tiertrack_protocol::message::HubToDepot;
 use tiertrack_protocol::pending::PendingAction;
 use tiertrack_protocol::relay::Body;
 use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::timing::ROOT_TIME_DELAY;
 use tiertrack_protocol::warrant::{Mandate, Word};
 use tiertrack_query::Log;
 
@@ -17,7 +18,7 @@ impl<L: Log> Depot<L> {
             &HubToDepot::Ask { id, question: question @ Question::Pending(..), ref mandate, .. } => {
                 let Some(Mandate { time, signature }) = mandate else { return false };
                 let order = Word::Order { process: self.trust.process, id, question, time: *time };
-                *time >= self.trust.time.earliest(mono)
+                *time >= self.trust.time.earliest(mono) - ROOT_TIME_DELAY
                     && self.is_from_a_root(order, signature)
                     && self.trust.obeyed.insert(id)
             }

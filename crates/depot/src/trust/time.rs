@@ -13,31 +13,30 @@ use crate::Depot;
 
 pub(super) struct KnownTime {
     offset: ClockOffset,
-    /// How far the roots' time may be ahead of that, since its warrant took time to come.
-    leeway: Duration,
+    /// How long its warrant took to come, which a hub can draw out. The roots' time may be ahead by as much.
+    took: Duration,
     asked_at: Mono,
 }
 
 impl KnownTime {
     pub fn at_start(now: Now) -> KnownTime {
-        KnownTime { offset: now.wall_offset(), leeway: CLOCKS_AGREE, asked_at: now.mono }
+        KnownTime { offset: now.wall_offset(), took: Duration::ZERO, asked_at: now.mono }
     }
 
     /// The roots' time was `wall` at some moment from `asked_at` to `mono`.
     pub fn hear(&mut self, wall: Time, asked_at: Mono, mono: Mono) {
         if asked_at >= self.asked_at {
-            let leeway = (CLOCKS_AGREE + (mono - asked_at)).min(CLOCK_TOLERANCE);
-            *self = KnownTime { offset: ClockOffset::new(wall, mono), leeway, asked_at };
+            *self = KnownTime { offset: ClockOffset::new(wall, mono), took: mono - asked_at, asked_at };
         }
     }
 
-    /// Any word may be this late.
+    /// Any word may be this late, and a true clock then takes no notice of it.
     pub fn earliest(&self, mono: Mono) -> Time {
-        self.offset.at(mono) - ROOT_TIME_DELAY
+        self.offset.at(mono) + self.took - ROOT_TIME_DELAY
     }
 
     pub fn latest(&self, mono: Mono) -> Time {
-        self.offset.at(mono) + self.leeway
+        self.offset.at(mono) + (CLOCKS_AGREE + self.took).min(CLOCK_TOLERANCE)
     }
 }
 
@@ -46,7 +45,7 @@ impl<L: Log> Depot<L> {
     pub(super) fn believes_time(&self, mono: Mono, conn: Conn, heartbeat: &HubHeartbeat) -> bool {
         let known = &self.trust.time;
         let time = heartbeat.wall_offset.map(|offset| offset.at(self.hub_clock(mono, conn, heartbeat)));
-        time.is_none_or(|time| (known.earliest(mono)..=known.latest(mono)).contains(&time))
+        time.is_none_or(|time| (known.earliest(mono) + 1..=known.latest(mono)).contains(&time))
     }
 
     /// The roots' time by a heartbeat that has been screened. One may be kept, and the hub's clock is the hub's to move meanwhile.

@@ -88,7 +88,11 @@ impl Hub {
                 self.take_piece(depot, after as usize, entries, excursions)?;
                 self.post(conn, &HubToDepot::NextPiece, true);
             }
-            (DepotToHub::Report(report), Stage::Opened | Stage::Flowing) => self.hear_report(conn, report)?,
+            (DepotToHub::Report(report), Stage::Opened | Stage::Flowing) => {
+                self.check_lead(conn, report.cursor)?;
+                self.hear_report(conn, report)?
+            }
+            (DepotToHub::Lead(lead), Stage::Welcomed) => self.hear_lead(conn, lead)?,
             // It may have an excursion.
             (DepotToHub::Report(_), Stage::Idle) if link.is_quiet() => link.application.skip_queue(),
             (DepotToHub::Tell { id, samples, truncated }, _) => {
@@ -162,6 +166,7 @@ fn wants_heartbeat(message: &DepotToHub) -> bool {
                 | DepotToHub::ForArchive(_)
                 | DepotToHub::Legend(_)
                 | DepotToHub::Echo(_)
+                | DepotToHub::Lead(_)
                 | DepotToHub::WantWarrant(_)
                 | DepotToHub::Fetch(_)
                 | DepotToHub::Totals(_)

@@ -12,6 +12,7 @@ pub mod heavy_frames;
 mod held;
 mod homes;
 pub mod index;
+pub mod leads;
 mod liveness;
 mod messages;
 pub mod presence;
@@ -59,6 +60,8 @@ pub(crate) struct DepotLink {
     sent_to: Option<Home>,
     /// It has been told that it is retired, and has this number. Then comes its answer, until that has been passed up.
     retired: Option<(DepotId, Option<Time>)>,
+    /// The last time that it has signed for, less the hub's clock then.
+    lead: Option<tiertrack_protocol::time::ClockOffset>,
     /// For the opening that follows it.
     pub legend: Option<Legend>,
     /// It has asked what is held under its name, since it was last told that there may be more.
@@ -164,6 +167,7 @@ impl Hub {
             config: None,
             sent_to: None,
             retired: None,
+            lead: None,
             legend: None,
             has_fetched: false,
         };

@@ -47,15 +47,19 @@ impl WantedWarrants {
 }
 
 impl Hub {
+    pub(super) fn roots_have_time(&self) -> bool {
+        self.uplink.heartbeat().is_some_and(|it| it.wall != RootHeartbeat::NO_TIME)
+    }
+
     /// Returns when to call again.
     pub(crate) fn ask_for_warrants(&mut self) -> Mono {
+        let has_time = self.roots_have_time();
         let (clock, links, WantedWarrants { by_link, next_at }) = (self.clock, &self.links, &mut self.wanted_warrants);
         by_link.retain(|conn, want| links.contains_key(conn) && (want.nonce.is_some() || clock < want.due_at()));
         if !self.uplink.is_free() {
             return Mono::NEVER;
         }
         // A depot that has no welcome to answer wants only the time.
-        let has_time = self.uplink.heartbeat().is_some_and(|it| it.wall != RootHeartbeat::NO_TIME);
         let can_be_met = |conn: &Conn| match &links[conn] {
             link if link.is_unknown() => link.retired.is_some(),
             link => has_time || link.stage() == Stage::Welcomed,

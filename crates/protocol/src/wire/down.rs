@@ -224,7 +224,7 @@ fn code_warrant(coder: &mut Coder, last: &mut Warrant, warrant: &mut Option<Arc<
     }
     let warrant = Arc::make_mut(warrant.get_or_insert_default());
     let Warrant { terms, signature } = warrant;
-    let Terms { config, branches, restore_id, edition, is_retired, covered_to, nonce, wall } = terms;
+    let Terms { config, branches, restore_id, edition, is_retired, covered_to, reach, nonce, wall } = terms;
     let on = |part: u8| context!(Field::Flag, 7, part);
     coder.usually(on(1), &None, config);
     coder.usually(on(2), &last.terms.branches, branches);
@@ -232,6 +232,7 @@ fn code_warrant(coder: &mut Coder, last: &mut Warrant, warrant: &mut Option<Arc<
     coder.usually(on(4), &last.terms.edition, edition);
     coder.usually(on(5), &false, is_retired);
     coder.int(Field::Clock, &[on(6)], last.terms.covered_to.into(), covered_to);
+    coder.int(Field::Clock, &[on(20)], last.terms.reach.into(), reach);
     coder.usually(on(7), &last.terms.nonce, nonce);
     coder.usually(on(8), &last.terms.wall, wall);
     coder.usually(on(9), &last.signature.serial, &mut signature.serial);

@@ -558,6 +558,11 @@ impl Sessions {
             }
             validate::from_hub_to_root(&message)?;
             match (&mut message, &mut link.supply) {
+                (HubToRoot::Lead(depot, lead), _)
+                    if self.signer.notary.as_ref().is_none_or(|it| !lead.is_from(depot, &**it)) =>
+                {
+                    return Err("it has forged a depot's lead".to_owned());
+                }
                 (HubToRoot::History(blocks), _) => self.signer.check(blocks),
                 (HubToRoot::HasHistory(head), Supply::Unknown { is_waiting }) => *is_waiting = head.blocks > 0,
                 _ => {}

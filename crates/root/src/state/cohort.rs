@@ -57,6 +57,9 @@ pub(crate) struct Depot {
     /// For how many rounds it has owed the archive something, with no hub to speak for it.
     #[serde(default)]
     pub rounds_undrained: u32,
+    /// Its last [`Lead`](tiertrack_protocol::warrant::Lead), less the state's clock then. `None` until this release has moved its cursor.
+    #[serde(default)]
+    pub lead: Option<tiertrack_protocol::time::ClockOffset>,
     /// While it is retired.
     pub last_values: Option<Shared<LastValues>>,
 }
@@ -84,6 +87,7 @@ impl Default for Depot {
             breaks_at: None,
             values_asked: None,
             rounds_undrained: 0,
+            lead: None,
             last_values: None,
         }
     }

@@ -272,6 +272,7 @@ impl State {
             HubToRoot::History(blocks) => return self.hear_history(hub, blocks),
             HubToRoot::Held(depots) => self.hear_held(hub, depots),
             HubToRoot::WantWarrants(depots) => self.send_warrants(hub, depots),
+            HubToRoot::Lead(depot, lead) => self.hear_lead(&depot, lead),
             HubToRoot::Fetch(depots) => self.send_configs(hub, depots),
             HubToRoot::Adopt(adoptions) => self.adopt_all(cohort, adoptions),
             HubToRoot::Report(report) => self.take_report(cohort, report, cost, arrival),

@@ -206,6 +206,8 @@ pub(super) struct Leader {
     pub(super) root: RootId,
     /// How many there have been.
     pub(super) count: u64,
+    #[serde(default)]
+    lacks_time: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -238,7 +240,10 @@ impl State {
             Command::Registry(change) => self.applied.outcome = self.change_registry(change),
             Command::Alarms(verdicts) => self.take_verdicts(verdicts),
             Command::Delivered(delivered) => self.take_delivered(delivered),
-            Command::Tick { clock, root, time, is_behind } => self.tick(clock, root, time, is_behind),
+            Command::Tick { clock, root, time, is_behind, lacks_time } => {
+                self.tick(clock, root, time, is_behind);
+                self.leader.lacks_time = lacks_time;
+            }
             Command::Link { root, clock, event } => self.hear(root, clock, event),
             Command::SetTime(time) => self.set_time(time, None),
             Command::History(blocks) => self.take_own_history(blocks),
@@ -364,7 +369,7 @@ impl State {
     fn tick(&mut self, clock: LeaderClock, root: RootId, time: Time, is_behind: bool) {
         let is_new = clock.epoch != self.leader.clock.epoch;
         let elapsed = if is_new { Duration::ZERO } else { clock.mono - self.leader.clock.mono };
-        self.leader = Leader { clock, root, count: self.leader.count + u64::from(is_new) };
+        self.leader = Leader { clock, root, count: self.leader.count + u64::from(is_new), ..self.leader };
         (self.ticks, self.now) = (self.ticks + 1, self.now + elapsed);
         self.is_behind = is_behind || self.late_at.is_some_and(|at| self.now - at <= ANSWER);
         self.applied.ticked = Some(clock);

@@ -56,6 +56,14 @@ impl State {
             );
             return self.orphan(hub);
         }
+        if report.members.iter().any(|member| self.outruns_its_lead(member)) {
+            // Its word may have been lost with a link. It gives that again when it is next welcomed.
+            tracing::warn!(
+                hub = self.catalog.hubs[hub as usize].name,
+                "a depot has not signed its lead; recalling its hub's depots"
+            );
+            return self.orphan(hub);
+        }
         if self.takes_up_staged(id, &report) {
             return self.fence(id);
         }
@@ -125,6 +133,7 @@ impl State {
         self.touch_cursor(depot);
         let old = self.cursor(depot);
         assert!(cursor.time >= old.time, "coverage is never taken back");
+        self.depots[depot as usize].lead = Some(self.lead(depot)).filter(|_| !self.is_as_release_0_4);
         self.depots[depot as usize].losses.cursor_moved(old, cursor);
         let reported = &mut self.depots[depot as usize].reported;
         let was = std::mem::replace(&mut reported.cursor, cursor).covered();

@@ -6,9 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tiertrack_protocol::inquiry::Question;
-use tiertrack_protocol::message::RootToHub;
+use tiertrack_protocol::message::{MemberReport, RootToHub};
 use tiertrack_protocol::signing::Notary;
-use tiertrack_protocol::warrant::{Edition, Mandate, Nonce, Terms, Warrant, Word};
+use tiertrack_protocol::time::ClockOffset;
+use tiertrack_protocol::timing::UNSIGNED_LEAD;
+use tiertrack_protocol::warrant::{Edition, Lead, Mandate, Nonce, Terms, Warrant, Word};
 use tiertrack_query::{DepotId, HubId, Time};
 
 use super::State;
@@ -23,6 +25,7 @@ impl State {
             edition: Edition { changes, time: self.recorded_time().unwrap_or(0) },
             is_retired: self.catalog.depots.get(depot as usize)?.retired_at.is_some(),
             covered_to: self.cursor(depot).time,
+            reach: self.reach(depot),
             nonce,
             ..Terms::default()
         };
@@ -34,6 +37,29 @@ impl State {
         let known = wanted.into_iter().filter_map(|(name, nonce)| Some((*self.index.depots.get(&name)?, nonce)));
         let warrants = known.map(|(depot, nonce)| (depot, self.warrant(depot, Some(nonce)))).collect();
         self.tell(hub, self.with_configs(RootToHub::Warrants(warrants), BTreeSet::new()));
+    }
+
+    /// Its signature has been checked by the root that it came to.
+    pub(super) fn hear_lead(&mut self, depot: &str, Lead { time, signature }: Lead) {
+        if let Some(&depot) = self.index.depots.get(depot).filter(|_| !self.is_revoked(signature.serial)) {
+            self.depots[depot as usize].lead = Some(self.lead(depot).max(ClockOffset::new(time, self.now)));
+        }
+    }
+
+    /// A cursor that an earlier release took is its own word.
+    pub(super) fn lead(&self, depot: DepotId) -> ClockOffset {
+        self.depots[depot as usize].lead.unwrap_or(ClockOffset::new(self.cursor(depot).time, self.now))
+    }
+
+    fn reach(&self, depot: DepotId) -> Time {
+        self.horizon.0.max(self.lead(depot).at(self.now))
+    }
+
+    /// Whether only its hub says that a log has got so far ahead. Roots that have no time cannot tell.
+    pub(super) fn outruns_its_lead(&self, &MemberReport { depot, cursor, .. }: &MemberReport) -> bool {
+        cursor.time > self.cursor(depot).time.max(self.reach(depot) + UNSIGNED_LEAD.1)
+            && !self.leader.lacks_time
+            && !self.is_as_release_0_4
     }
 
     /// Dates and signs a message as it leaves, when the network's time is `wall`. Warrants are signed later, by whoever encodes them.

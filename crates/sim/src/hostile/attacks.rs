@@ -6,7 +6,9 @@ use tiertrack_protocol::history::{Act, Block, Entry};
 use tiertrack_protocol::message::{
     DepotToHub, Fetch, HubHeartbeat, HubToDepot, HubToRoot, Need, Presence, Usage, Welcome,
 };
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::time::Duration;
+use tiertrack_protocol::warrant::Lead;
 use tiertrack_protocol::{Cursor, DepotConfig, Role, Token};
 use tiertrack_query::{Batch, ExcursionEvent, Extremes, Key, Layout, Mark, Sensor, Span, Stage};
 use tiertrack_records::fetch::Ask;
@@ -318,8 +320,49 @@ fn a_hub_cannot_move_a_log_ahead_by_its_heartbeats() {
 }
 
 #[test]
-#[should_panic(expected = "a log is still ahead")]
-fn known_issue_a_stolen_hub_key_moves_a_log_ahead_through_the_roots_cursor() {
+#[should_panic(expected = "its coverage is ahead")]
+fn known_issue_a_stolen_depot_key_moves_its_own_log_ahead_for_good() {
+    struct Ahead;
+    impl Lies for Ahead {
+        fn after_to_hub(&mut self, message: &DepotToHub) -> Option<DepotToHub> {
+            matches!(message, DepotToHub::Opening { .. }).then(|| message.clone())
+        }
+
+        fn to_hub(&mut self, message: &mut DepotToHub) {
+            match message {
+                DepotToHub::Opening { .. } => {
+                    *message = DepotToHub::Lead(Lead::new(EPOCH + DAY, &PretendKey::depot("d0")))
+                }
+                DepotToHub::Report(report) => {
+                    (report.cursor.time, report.records) = (report.cursor.time + DAY / 2, None)
+                }
+                _ => {}
+            }
+        }
+    }
+    let world = under_attack(THIEF_DEPOT, Ahead);
+    assert!(world.control.state.cursor(0).time < EPOCH + DAY / 4, "its coverage is ahead");
+}
+
+/// Each step is one that the roots allow without the depot's word. Its links end often, so that the depot follows, and is asked for that.
+#[test]
+fn a_hub_cannot_move_a_log_far_ahead_in_small_steps() {
+    let lie = |message: &mut HubToRoot| {
+        if let HubToRoot::Report(report) = message {
+            report.members.iter_mut().for_each(|member| member.cursor.time += 40_000);
+        }
+    };
+    let mut world = under_attack(THIEF_HUB, ToRoot(lie));
+    for _ in 0..10 {
+        world.act(Action::Kill { node: THIEF_HUB }).and_then(|()| world.run_for(5000)).unwrap();
+        world.act(Action::Start { node: THIEF_HUB }).and_then(|()| world.run_for(40_000)).unwrap();
+        assert!(world.control.state.cursor(0).time <= EPOCH + world.now + 61_000);
+    }
+    recover(&mut world).unwrap();
+}
+
+#[test]
+fn a_hub_cannot_move_a_log_ahead_through_the_roots_cursor() {
     leaves_no_log_ahead(ToRoot(|message: &mut HubToRoot| {
         if let HubToRoot::Report(report) = message {
             report.members.iter_mut().for_each(|member| member.cursor.time = EPOCH + DAY / 2);
