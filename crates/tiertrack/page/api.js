@@ -9,6 +9,9 @@ export const NO_ANSWER = `the ${isDepot ? "depot" : "root"} does not answer`;
 /** A token that is pasted from a message may come with quotes, spaces, unseen characters or the name of its scheme. */
 const bare = (pasted) => pasted.replace(/\p{Cf}/gu, "").replace(/^[\s'"`‘’“”„«»]*(Bearer\s+)?|[\s'"`‘’“”«»]+$/gi, "");
 
+/** A depot needs only the end of a token, which is no good at the roots. */
+const needed = (whole) => (isDepot ? whole.replace(/^[0-9a-f]{32}\.(?=depots-)/, "") : whole);
+
 /** The page uses one token for as long as it is loaded, so that nothing which that one fetched is shown to the next. */
 let first = null;
 
@@ -19,7 +22,7 @@ export const token = {
   },
   /** Someone has signed in with another, in this tab or any other. */
   isReplaced: () => token.get() !== localStorage.getItem(TOKEN),
-  set: (value) => localStorage.setItem(TOKEN, bare(value)),
+  set: (value) => localStorage.setItem(TOKEN, needed(bare(value))),
   forget: () => localStorage.removeItem(TOKEN),
 };
 

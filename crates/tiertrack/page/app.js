@@ -80,6 +80,9 @@ function Unsaved() {
 }
 
 function SignIn() {
+  const hint = isDepot
+    ? html`Give only the end of your token, from <code>depots-</code> on.`
+    : html`The first token is in <code>nodes.json</code>.`;
   const submit = (event) => {
     event.preventDefault();
     token.set(event.target.elements.token.value);
@@ -91,7 +94,7 @@ function SignIn() {
       <label>Token<input name="token" type="password" autocomplete="current-password" required autofocus /></label>
       ${link.refusal && html`<p class="problem" role="alert">Sign-in was refused: ${link.refusal}.</p>`}
       <button class="primary">${isDepot ? "See this depot" : "Enter the control room"}</button>
-      <p class="dim">The first token is in <code>nodes.json</code>. It is kept in this browser until you sign out.</p>
+      <p class="dim">${hint} It is kept in this browser until you sign out.</p>
     </form>
   `;
 }

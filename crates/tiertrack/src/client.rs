@@ -10,6 +10,7 @@ use reqwest::{Method, Url};
 use rustls::{ClientConfig, RootCertStore};
 use serde_json::Value;
 
+use crate::http::{DEPOT_HEADER, depots_part};
 use crate::pki::provider;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -82,6 +83,17 @@ impl Client {
     /// A client of another node, with the same token.
     pub(crate) fn at(&self, url: &str) -> Self {
         Self { url: url.trim_end_matches('/').into(), ..self.clone() }
+    }
+
+    /// One that shows no more of its token than a depot needs.
+    pub(crate) fn for_depot(self) -> Self {
+        Self { token: depots_part(&self.token).into(), ..self }
+    }
+
+    /// Whether the node says that it is a depot. It is shown no token.
+    pub(crate) fn is_at_depot(&self) -> Result<bool, Error> {
+        let reply = self.http.get(format!("{}/-/healthy", self.url)).send().map_err(|error| self.unreachable(error))?;
+        Ok(reply.headers().contains_key(DEPOT_HEADER))
     }
 
     pub fn url(&self) -> &str {

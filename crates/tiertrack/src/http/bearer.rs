@@ -4,7 +4,6 @@ use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
-use ring::digest::{SHA256, digest};
 
 use super::ApiError;
 use crate::capped_listener::AuthFlag;
@@ -14,16 +13,6 @@ use crate::capped_listener::AuthFlag;
 /// The handler must still check it. A request that succeeds after its token was looked at is taken to have
 /// authenticated, and its connection then outranks those of strangers.
 pub struct Bearer(pub String);
-
-/// The SHA-256 of a token, which is all that nodes keep of it.
-pub fn hash_token(token: &str) -> [u8; 32] {
-    digest(&SHA256, token.as_bytes()).as_ref().try_into().expect("SHA-256 gives 32 bytes")
-}
-
-/// A token that cannot be guessed.
-pub fn new_token() -> String {
-    format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>())
-}
 
 /// Placed in each request by the server, and granted when a handler takes its token.
 #[derive(Clone, Default)]

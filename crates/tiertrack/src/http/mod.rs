@@ -3,6 +3,7 @@
 mod bearer;
 mod error;
 mod server;
+mod token;
 
 use std::future;
 use std::sync::Arc;
@@ -12,11 +13,12 @@ use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::map_request;
 use axum::routing::get;
-pub use bearer::{Bearer, hash_token, new_token};
+pub use bearer::Bearer;
 pub use error::ApiError;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 pub use server::{HttpArgs, Server};
+pub use token::{DEPOT_HEADER, depots_part, hash_at_depot, hash_token, mark_as_depot, new_token};
 
 pub(crate) const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 

@@ -52,4 +52,5 @@ mod screens;
 mod slow_and_faulty_sensors;
 mod thieves;
 mod tls;
+mod tokens_at_depots;
 mod up;

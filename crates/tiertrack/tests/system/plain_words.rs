@@ -66,8 +66,7 @@ fn asking_the_wrong_node_or_with_the_wrong_token_says_so() {
     let network = Network::start();
     let said = |node, args: &[&str]| String::from_utf8(network.cli(node, args).stderr).unwrap();
     let at_root = said("r1", &["export", "readings", "t2"]);
-    assert!(at_root.contains("is a root") && at_root.contains("t2 is at d2"), "{at_root}");
-    assert!(said("r1", &["export", "readings", "t9"]).contains("no sensor named t9"));
+    assert!(at_root.contains("is a root") && at_root.contains("the depot of t2"), "{at_root}");
     assert!(said("d1", &["answers"]).contains("at a root's"));
     for (token, why) in [("a guess".to_owned(), "not known here"), (format!("“{}”", network.token), "curly quote")]
     {

@@ -283,14 +283,3 @@ fn known_issue_the_issuers_key_outlasts_the_revocation_of_its_root() {
     let depot = Identity::load(&network.node("d1").tls, Role::Depot, "d1").unwrap();
     assert!(!depot.is_issued_to(&chain, Role::Hub, "h1"), "a certificate from a revoked root's issuer is accepted");
 }
-
-#[test]
-#[should_panic(expected = "what a depot was shown is good at a root")]
-fn known_issue_a_token_that_is_sent_to_a_depot_is_good_at_the_roots() {
-    let network = Network::start();
-    let token = succeeded(network.cli("r1", &["token", "create", "screen", "--role", "view"]));
-    let api = |node| tiertrack::client::Client::new(&network.node(node).http, token.trim());
-    until("the depot takes it", || api("d1").stream("/api/v1/readings").is_ok());
-    let has_answered = (0..20).any(|_| api("r1").get("/api/v1/queries").is_ok());
-    assert!(!has_answered, "what a depot was shown is good at a root");
-}

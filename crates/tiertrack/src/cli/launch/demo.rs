@@ -169,7 +169,7 @@ impl<'a> Stage<'a> {
     async fn thaw(&mut self, audience: &mut UnixStream, length: Length, is_cut_off: bool) -> io::Result<()> {
         let (nodes, token) = (&self.launch.supervisor.nodes, self.launch.token.clone());
         let depot = nodes.iter().find(|node| node.role == Role::Depot).unwrap_or(&nodes[0]).http.clone();
-        let (url, page) = (nodes[0].http.clone(), format!("{depot}/#token={token}"));
+        let (url, page) = (nodes[0].http.clone(), format!("{depot}/#token={}", crate::http::depots_part(&token)));
         let (root, from) =
             (spawn_blocking(move || Client::new(&url, &token)).await?, crate::clock::now().wall.to_time());
         let mut say = async |line: &str| _ = audience.write_all(format!("{line}\n").as_bytes()).await;

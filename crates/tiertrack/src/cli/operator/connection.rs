@@ -8,6 +8,7 @@ use anyhow::Context;
 use crate::cli::launch::demo::FOLDER as DEMO;
 use crate::cli::launch::{Folder, Network};
 use crate::client::{Client, public_authorities, system_authorities};
+use crate::http::depots_part;
 use crate::pki::{Role, read_authorities};
 
 const TOKEN_VARIABLE: &str = "TIERTRACK_TOKEN";
@@ -68,6 +69,7 @@ impl ClientArgs {
             None if url.starts_with("http:") => public_authorities(),
             None => system_authorities(),
         };
-        Ok(Client::trusting(url, token.trim(), authorities))
+        let (token, client) = (token.trim(), Client::trusting(url, token.trim(), authorities));
+        Ok(if depots_part(token) != token && client.is_at_depot()? { client.for_depot() } else { client })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, BufReader, BufWriter, Seek, Write};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::from_value;
 use tiertrack_protocol::answers::{Answer, Answers, Row, Source};
@@ -164,7 +164,7 @@ fn depots_of(sensor: &str, args: &ClientArgs) -> anyhow::Result<(Client, Vec<Dep
     // Only `nodes.json` knows their addresses.
     let client = |name: &str| {
         let node = network.nodes.iter().find(|node| node.role == Role::Depot && node.name == name)?;
-        Some(root.at(&node.http))
+        Some(root.at(&node.http).for_depot())
     };
     let present =
         client(&depot).with_context(|| format!("{sensor} is at {depot}, which runs elsewhere: give its --url"))?;
@@ -173,18 +173,15 @@ fn depots_of(sensor: &str, args: &ClientArgs) -> anyhow::Result<(Client, Vec<Dep
     Ok((present, others.map(|source| (source.depot.to_string(), client(&source.depot))).collect()))
 }
 
-/// A root has no readings, and does not know where a depot's API is. It can say which depot to ask.
+/// Whatever answers there was meant to be a depot, so it is not shown the whole token even if it says that it is a root.
 fn check_is_no_root(client: Client, sensor: &str) -> anyhow::Result<Client> {
-    let find = |_| client.get(&format!("/api/v1/sensors?sensor={}", escape(sensor)));
-    let Ok(found) = client.get("/api/v1/status").and_then(find) else { return Ok(client) };
-    let place = match found["sensors"][0]["depot"].as_str() {
-        Some(depot) => format!("{sensor} is at {depot}, so give that depot's --url"),
-        None => format!("Its fleet has no sensor named {sensor}. If that was retired, give its last depot's --url"),
-    };
-    bail!(
-        "{} is a root, which keeps no readings. {place}, or read the archive with `tiertrack record {sensor} --archive URL`",
+    ensure!(
+        client.is_at_depot()?,
+        "{} is a root, or is no depot, and keeps no readings. Give the --url of the depot of {sensor}, which the page shows, \
+         or read the archive with `tiertrack record {sensor} --archive URL`",
         client.url()
-    )
+    );
+    Ok(client.for_depot())
 }
 
 fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<()> {

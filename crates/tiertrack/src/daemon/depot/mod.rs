@@ -123,7 +123,7 @@ pub fn run(Args { node, hubs, retention, mqtt, siren }: Args) -> anyhow::Result<
                 if let Some(broker) = broker {
                     tokio::spawn(mqtt::subscribe(broker, handle.clone(), dead_letters, strangers, &node.data)?);
                 }
-                let operations = http::operations(registry, move || handle.is_working());
+                let operations = http::mark_as_depot(http::operations(registry, move || handle.is_working()));
                 server.serve(routes.merge(http::unready_if_damaged(operations, identity))).await;
                 Ok(())
             })

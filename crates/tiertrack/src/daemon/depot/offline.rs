@@ -74,7 +74,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 client.url.is_some() && client.network.is_none(),
                 "give the depot's own address with --url"
             );
-            super::sending::send(&file, &client.connect()?)
+            super::sending::send(&file, &client.connect()?.for_depot())
         }
         Command::Verify { dir } => {
             // This comes first, so that a running depot cannot give it more than the segments have.

@@ -31,7 +31,7 @@ pub async fn feed(traces: Traces, urls: HashMap<String, String>, token: &str, pr
         let gateway = Gateway {
             client: client.clone(),
             url: format!("{}/api/v1/readings", url.trim_end_matches('/')),
-            token: token.into(),
+            token: crate::http::depots_part(token).into(),
             trace,
             // Sites do not read in step, so spread them over the second.
             due: start + (index * SECOND as usize / depots) as Millis,

@@ -7,7 +7,7 @@ use tiertrack_depot::{IntakeError, Listing};
 use tiertrack_protocol::{Role, Token};
 
 use super::Api;
-use crate::http::{ApiError, Bearer, hash_token};
+use crate::http::{ApiError, Bearer, hash_at_depot};
 
 /// The request may send readings to this depot.
 pub struct MaySend;
@@ -82,5 +82,5 @@ async fn token(parts: &mut Parts, api: &Api) -> Result<Token, ApiError> {
         return Err(IntakeError::Retired.into());
     }
     let bearer = Bearer::from_request_parts(parts, api).await?;
-    config.token(&hash_token(&bearer.0)).cloned().ok_or_else(ApiError::unauthorized)
+    config.token(&hash_at_depot(&bearer.0)).cloned().ok_or_else(ApiError::unauthorized)
 }
