@@ -84,9 +84,12 @@ pub struct Source {
     pub stale_after: tiertrack_query::StaleAfter,
     /// Quiet sensors, each with the log time of its last covered reading.
     pub silent: BTreeMap<String, Option<i64>>,
-    /// How many readings it has acknowledged, and cannot judge yet. No answer includes them.
-    #[serde(default)]
+    /// How many readings it has acknowledged, and cannot judge yet. No answer includes them. Left out as `readings` is.
+    #[serde(default, skip_serializing_if = "is_greatest")]
     pub pending: u32,
+    /// In place of `pending`: there are some, which may be this token's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_pending: bool,
     /// The first and last log time of covered log that it needs, and that nobody in reach holds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<i64>>)]
@@ -305,6 +308,10 @@ pub struct AuditEntry {
 /// Stands for a count that would tell a token of others' sensors. It is left out of JSON, and so is a saturating sum that has it.
 pub const fn withheld() -> u64 {
     u64::MAX
+}
+
+fn is_greatest(count: &u32) -> bool {
+    *count == u32::MAX
 }
 
 fn is_withheld(count: &u64) -> bool {

@@ -104,9 +104,11 @@ impl Listing {
         self.notes.get(id).into_iter().flatten().map(|kept| &kept.note.acknowledgement)
     }
 
-    /// How many notes the roots have yet to take.
+    /// How many notes on the excursions that it shows the roots have yet to take.
     pub fn unsent_notes(&self) -> usize {
-        self.notes.values().flatten().filter(|kept| kept.taken_by != Some(self.restore_id)).count()
+        let shown = self.shown.as_ref().map(|_| BTreeSet::from_iter(self.excursions().map(|it| &it.id)));
+        let notes = self.notes.iter().filter(|(id, _)| shown.as_ref().is_none_or(|shown| shown.contains(id)));
+        notes.flat_map(|(_, notes)| notes).filter(|kept| kept.taken_by != Some(self.restore_id)).count()
     }
 
     pub fn name_of(&self, sensor: SensorNo) -> &str {

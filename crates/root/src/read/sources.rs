@@ -124,7 +124,8 @@ impl Sources {
             stale: self.is_stale(id),
             stale_after: entry.stale_after,
             silent: silent.collect(),
-            pending: depot.cursor.pending,
+            pending: if self.sees_all_of(id) { depot.cursor.pending } else { u32::MAX },
+            has_pending: !self.sees_all_of(id) && depot.cursor.pending > 0,
             hole: depot.cursor.hole,
             broke_at: depot.cursor.broke_at,
             reset_at: depot.cursor.reset_at,
@@ -155,9 +156,12 @@ impl Sources {
         depot.silent.at(&self.catalog, depot.time_for_silence(self.time, &self.leaders))
     }
 
+    fn sees_all_of(&self, id: DepotId) -> bool {
+        self.scope.as_ref().is_none_or(|it| it.has_all_of(id))
+    }
+
     fn readings(&self, id: DepotId) -> u64 {
-        let sees_all = self.scope.as_ref().is_none_or(|it| it.has_all_of(id));
-        if sees_all { self.depots[id as usize].cursor.readings } else { withheld() }
+        if self.sees_all_of(id) { self.depots[id as usize].cursor.readings } else { withheld() }
     }
 
     fn shown_silent(&self, id: DepotId) -> impl Iterator<Item = &SilentSensor> {

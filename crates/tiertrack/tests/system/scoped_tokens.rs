@@ -231,3 +231,19 @@ fn a_customers_note_is_no_formula_in_an_export() {
     let export = succeeded(network.cli("r1", &["excursions", "export"]));
     assert!(export.contains(",'=1+1,"), "{export}");
 }
+
+#[test]
+fn a_customer_is_given_no_count_of_a_shared_depots_pending_readings_or_of_anothers_notes() {
+    let (mut network, token) = two_customers();
+    let as_customer = |network: &Network, node, path| {
+        eventually("it is answered", || Client::new(&network.node(node).http, &token).get(path).ok())
+    };
+    let source = &as_customer(&network, "r1", "/api/v1/answers")["sources"][0];
+    assert!(source["depot"] == "d1" && source.get("pending").is_none(), "{source}");
+
+    network.kill("r1");
+    let id = await_excursion(&network, "d1", "sensor=zeta-near")["id"].as_str().unwrap().to_owned();
+    network.api("d1").post(&format!("/api/v1/excursions/{id}/acknowledge"), &json!({"note": "moved"})).unwrap();
+    until("the note waits", || network.api("d1").get("/api/v1/uplink").unwrap()["unsent_notes"] == 1);
+    assert_eq!(as_customer(&network, "d1", "/api/v1/uplink")["unsent_notes"], 0);
+}

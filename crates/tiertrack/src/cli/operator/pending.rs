@@ -82,10 +82,11 @@ fn list_depots(output: &Output) -> anyhow::Result<()> {
     let Answers { mut sources, retired, .. } =
         serde_json::from_value(output.client.connect()?.get("/api/v1/answers?to=0")?)?;
     sources.extend(retired);
-    sources.retain(|source| source.pending > 0);
+    sources.retain(|source| source.pending > 0 || source.has_pending);
+    let count = |pending: u32| if pending > 0 { pending.to_string() } else { "some".to_owned() };
     output.print(serde_json::to_value(&sources)?, |_: serde_json::Value| match sources.is_empty() {
         true => "No depot is known to have pending readings.\n".to_owned(),
-        false => table(["depot", ">pending"], sources.iter().map(|it| [it.depot.to_string(), it.pending.to_string()])),
+        false => table(["depot", ">pending"], sources.iter().map(|it| [it.depot.to_string(), count(it.pending)])),
     })
 }
 
