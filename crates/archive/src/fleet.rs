@@ -171,6 +171,10 @@ impl Archive {
         Ok(names.iter().all(|name| stored.contains(&path(name))))
     }
 
+    pub async fn has_any_fleet(&self) -> Result<bool> {
+        Ok(!self.fleet_objects().await?.is_empty())
+    }
+
     /// Stores the changes that follow those with these names, and adds theirs.
     pub async fn store_fleet_after(&self, names: &mut Vec<String>, changes: Vec<FleetChange>) -> Result<()> {
         let stored = self.fleet_objects().await?;

@@ -390,6 +390,10 @@ pub enum HubToRoot {
     WantWarrants(BTreeMap<String, Nonce>),
     /// Of the depot with this name. It comes before any cursor that needs it.
     Lead(String, Lead),
+    /// The same as [`HubToRoot::OfferArchive`], from a hub that has a URL for it.
+    OfferArchiveAt(u64, String),
+    /// The archive has readings and no fleet, as when it has been started again.
+    ArchiveLacksFleet,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

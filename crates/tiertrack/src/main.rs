@@ -41,7 +41,7 @@ enum Command {
     #[command(subcommand)]
     Log(tiertrack::daemon::depot::offline::Command),
     /// Run one root of the control room.
-    Root(tiertrack::daemon::root::Args),
+    Root(Box<tiertrack::daemon::root::Args>),
     /// Create, list and revoke API tokens.
     #[command(subcommand)]
     Token(tiertrack::cli::operator::token::Command),
@@ -74,7 +74,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Hub(args) => tiertrack::daemon::hub::run(args),
         Command::Depot(args) => tiertrack::daemon::depot::run(*args),
         Command::Log(command) => tiertrack::daemon::depot::offline::run(command),
-        Command::Root(args) => tiertrack::daemon::root::run(args),
+        Command::Root(args) => tiertrack::daemon::root::run(*args),
         Command::Token(command) => tiertrack::cli::operator::token::run(command),
         Command::Fleet(command) => tiertrack::cli::operator::fleet::run(command),
         Command::Backup(args) => tiertrack::cli::operator::backup::run(args),

@@ -53,6 +53,8 @@ pub enum ArchiveReply {
     },
     /// Not the end of a request: the roots know of no archive, and the driver's has this id.
     Offer(u64),
+    /// Not the end of a request either: readings have been stored, and there is no fleet beside them.
+    LacksFleet,
     /// As in [`HubToRoot::MovesStored`], or `None` if they could not be stored.
     Moves {
         lacks_homes: Option<bool>,
@@ -92,6 +94,9 @@ pub(super) struct ArchiveId {
     known: Option<u64>,
     /// For roots that know of none.
     to_offer: Option<u64>,
+    url: Option<String>,
+    /// The roots have yet to be told that it has no fleet.
+    lacks_fleet: bool,
     /// If the network has an archive, so should this hub.
     is_expected: bool,
 }
@@ -113,6 +118,11 @@ impl Hub {
         self.archive_id.is_expected = true;
     }
 
+    /// For roots that have been told which URL is right.
+    pub fn set_archive_url(&mut self, url: String) {
+        self.archive_id.url = Some(url);
+    }
+
     pub(super) fn hear_archive_id(&mut self, id: Option<u64>) {
         // Restored roots may have forgotten it.
         self.archive_id.to_offer = self.archive_id.known.or(self.archive_id.to_offer).filter(|_| id.is_none());
@@ -126,7 +136,16 @@ impl Hub {
 
     pub(super) fn send_archive_news(&mut self) {
         if let Some(id) = self.archive_id.to_offer.take_if(|_| self.stream.is_some() && self.uplink.is_free()) {
-            self.uplink.send(&HubToRoot::OfferArchive(id), &mut self.out);
+            let offer = self
+                .archive_id
+                .url
+                .clone()
+                .map_or(HubToRoot::OfferArchive(id), |url| HubToRoot::OfferArchiveAt(id, url));
+            self.uplink.send(&offer, &mut self.out);
+        }
+        if self.archive_id.lacks_fleet && self.stream.is_some() && self.uplink.is_free() {
+            self.uplink.send(&HubToRoot::ArchiveLacksFleet, &mut self.out);
+            self.archive_id.lacks_fleet = false;
         }
         let archive = self.archive.as_mut().filter(|_| self.stream.is_some() && self.uplink.is_free());
         if let Some((depot, Archived { to, missed: lost })) = archive.and_then(|archive| archive.drained.pop_first()) {
@@ -160,6 +179,7 @@ impl Hub {
         self.clock = now.mono + self.offset;
         match reply {
             ArchiveReply::History { id, recorded } => self.hear_archive(id, recorded),
+            ArchiveReply::LacksFleet => self.archive_id.lacks_fleet = true,
             ArchiveReply::Offer(id) => self.archive_id.to_offer = self.archive_id.known.or(Some(id)),
             ArchiveReply::Moves { lacks_homes } => {
                 self.archive.iter_mut().for_each(|it| it.stored_moves = it.storing_moves.take().zip(lacks_homes))

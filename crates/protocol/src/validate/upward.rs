@@ -13,6 +13,8 @@ use crate::relay::{Parcel, Relayed};
 const MOST_DEPOTS: usize = 16_384;
 /// Bytes. It is more than any one message can cost.
 const MOST_WANTED: u64 = 1 << 32;
+/// The longest path, with every byte escaped.
+const LONGEST_URL: usize = 16_384;
 
 pub fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
     match message {
@@ -32,6 +34,7 @@ pub fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
             depots.len() <= MOST_DEPOTS && depots.keys().all(|name| name.len() <= LONGEST_NAME),
             "it wants too many warrants",
         ),
+        HubToRoot::OfferArchiveAt(_, url) => require(url.len() <= LONGEST_URL, "its archive's URL is too long"),
         HubToRoot::Unlisted(depots) => require(depots.len() <= MOST_DEPOTS, "it names too many depots"),
         HubToRoot::Suspect(name) => require(name.len() <= LONGEST_NAME, "it suspects a name that is too long"),
         HubToRoot::Unsure(name) => require(name.len() <= LONGEST_NAME, "a depot's name is too long"),

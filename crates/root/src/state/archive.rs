@@ -57,10 +57,13 @@ impl State {
         self.hub_of(depot).is_none() && (record.released || record.ownership.placed_at().next().is_none())
     }
 
-    pub(super) fn hear_archive_offer(&mut self, from: HubId, id: u64) {
+    pub(super) fn hear_archive_offer(&mut self, from: HubId, id: u64, url: Option<&str>) {
         if let Some(id) = self.registry.archive {
             return self.tell(from, RootToHub::Archive(id));
         }
+        let is_named = url.is_some_and(|url| self.names_archive(url));
+        self.registry.named_offers.retain(|&hub| hub != from);
+        self.registry.named_offers.extend(is_named.then_some(from));
         let offers = &mut self.registry.archive_offers;
         match offers.iter_mut().find(|offer| offer.0 == from) {
             Some(offer) => offer.1 = id,
@@ -69,15 +72,26 @@ impl State {
         self.choose_archive();
     }
 
-    /// One hub's URL may be mistyped, so where two others could agree against it, the first offer waits for a second. Every
+    pub fn names_archive(&self, url: &str) -> bool {
+        self.registry.archive_urls.iter().any(|named| named.trim_end_matches('/') == url.trim_end_matches('/'))
+    }
+
+    /// Any one hub's URL may be mistyped, or its key stolen. So an archive is the network's only if most hubs offer it, or a root names its URL.
+    /// A share may not be mounted even then, so where two others could agree against it, the first offer waits for a second. Every
     /// hub is told, since one that has no archive must know that it lacks one.
     pub(super) fn choose_archive(&mut self) {
         let offers = &self.registry.archive_offers;
-        let Some(&(_, first, since)) = offers.first() else { return };
+        if offers.is_empty() {
+            return;
+        }
         let homes = self.catalog.depots.iter().filter(|depot| depot.retired_at.is_none()).map(|depot| depot.home);
-        let is_over = BTreeSet::from_iter(homes).len() < 3 || self.now - since >= SECOND_ARCHIVE_OFFER;
-        let seconded = offers.iter().map(|it| it.1).find(|&id| offers.iter().filter(|it| it.1 == id).count() > 1);
-        if let Some(id) = seconded.or(is_over.then_some(first)) {
+        let homes = BTreeSet::from_iter(homes).len();
+        let chosen = offers.iter().find(|&&(hub, id, since)| {
+            let votes = offers.iter().filter(|it| it.1 == id).count();
+            let has_waited = votes > 1 || homes < 3 || self.now - since >= SECOND_ARCHIVE_OFFER;
+            2 * votes > homes || has_waited && self.registry.named_offers.contains(&hub)
+        });
+        if let Some(&(_, id, _)) = chosen {
             (self.registry.archive, self.registry.archive_offers) = (Some(id), Vec::new());
             (0..self.hubs.len() as HubId).for_each(|hub| self.tell(hub, RootToHub::Archive(id)));
         }
@@ -113,8 +127,12 @@ mod tests {
     use crate::Command;
     use tiertrack_protocol::Tuning;
 
-    /// The archive that a new network of so many hubs has after each of these offers, and then after the wait.
+    /// The archive that a new network of so many hubs has after each of these offers, and then after the wait. Its roots name the URL of each.
     fn chosen(hubs: usize, offers: &[u64]) -> Vec<Option<u64>> {
+        chosen_among(offers, hubs, offers)
+    }
+
+    fn chosen_among(named: &[u64], hubs: usize, offers: &[u64]) -> Vec<Option<u64>> {
         let depot = |no| FleetDepot { name: format!("d{no}"), hub: format!("h{no}"), labels: Vec::new() };
         let fleet = Fleet {
             hubs: (0..hubs).map(|no| FleetHub { name: format!("h{no}"), address: None }).collect(),
@@ -123,9 +141,10 @@ mod tests {
         };
         let (catalog, mut state) = (Catalog::found(&fleet, &[].into()).unwrap().into(), State::default());
         state.apply(Command::Found { catalog, tuning: Tuning::default(), admin: [0; 32], time: 1_800_000_000_000 });
+        state.registry.archive_urls.extend(named.iter().map(|id| format!("s3://{id}/")));
         let mut chosen = Vec::new();
         for (hub, &id) in (0..).zip(offers) {
-            (0..2).for_each(|_| state.hear_archive_offer(hub, id));
+            (0..2).for_each(|_| state.hear_archive_offer(hub, id, Some(&format!("s3://{id}"))));
             chosen.push(state.registry.archive);
         }
         state.now += SECOND_ARCHIVE_OFFER;
@@ -151,16 +170,17 @@ mod tests {
         assert!(state.owes_archive(0));
     }
 
-    /// The others were started without one. That looks just like hubs that have been set up wrongly.
     #[test]
-    #[should_panic(expected = "one hub has given the network an archive")]
-    fn known_issue_a_stolen_hub_key_can_name_an_archive_in_a_network_that_has_none() {
-        assert_eq!(chosen(40, &[7])[1], None, "one hub has given the network an archive");
+    fn an_archive_that_no_root_names_takes_most_hubs() {
+        assert_eq!(chosen_among(&[], 40, &[7, 7]), [None; 3]);
+        assert_eq!(chosen_among(&[1], 40, &[7]), [None; 2]);
+        assert_eq!(chosen_among(&[], 3, &[1, 1]), [None, Some(1), Some(1)]);
+        assert_eq!(chosen_among(&[], 1, &[1]), [Some(1); 2]);
     }
 
     #[test]
-    #[should_panic(expected = "the mistyped archive is the network's")]
-    fn known_issue_of_two_hubs_the_one_with_a_mistyped_archive_may_store_first() {
-        assert_eq!(chosen(2, &[7, 1])[2], Some(1), "the mistyped archive is the network's");
+    fn of_two_hubs_the_one_with_a_mistyped_archive_does_not_win_by_storing_first() {
+        assert_eq!(chosen_among(&[1], 2, &[7, 1]), [None, Some(1), Some(1)]);
+        assert_eq!(chosen_among(&[], 2, &[7, 1]), [None; 3]);
     }
 }

@@ -286,7 +286,9 @@ impl State {
                 self.hear_facts(hub, nodes);
                 self.tell(hub, RootToHub::FactsTaken);
             }
-            HubToRoot::OfferArchive(id) => self.hear_archive_offer(hub, id),
+            HubToRoot::OfferArchive(id) => self.hear_archive_offer(hub, id, None),
+            HubToRoot::OfferArchiveAt(id, url) => self.hear_archive_offer(hub, id, Some(&url)),
+            HubToRoot::ArchiveLacksFleet => self.registry.moves.note_loss(),
             HubToRoot::Drained { depot, to, lost } => self.hear_drained(depot, to, lost),
             HubToRoot::MovesStored { fleet, lacks_homes } => self.hear_moves_stored(fleet, lacks_homes),
             HubToRoot::LoggedTo(depot, time) => self.hear_logged_to(hub, depot, time),

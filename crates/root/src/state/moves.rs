@@ -26,6 +26,9 @@ pub(super) struct Moves {
     restored_at: Option<Time>,
     /// Until the archive has the homes that sensors had then, or at the founding, or needs none.
     start: Option<Start>,
+    /// A hub has found no fleet in the archive, since one was last stored.
+    #[serde(default)]
+    is_lost: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -47,6 +50,10 @@ impl Moves {
         (self.restored_at, self.start, self.asked) = (Some(Time::MAX), Some(Start::default()), None);
     }
 
+    pub fn note_loss(&mut self) {
+        (self.stored, self.is_lost) = (0, true);
+    }
+
     /// Call when a hub gets a link that depots can be placed through.
     pub fn note_link(&mut self, fleet: Version) {
         self.start.iter_mut().for_each(|start| start.fleet = start.fleet.or(Some(fleet)));
@@ -64,8 +71,8 @@ impl State {
             moves.restored_at = time;
         }
         moves.start.iter_mut().for_each(|start| start.time = start.time.or(time));
-        let (Moves { stored, asked, start, .. }, fleet) = (moves.clone(), self.catalog.fleet_version);
-        let has_news = start.map_or(stored < fleet, |start| start.time.is_some() && start.fleet.is_some());
+        let (Moves { stored, asked, start, is_lost, .. }, fleet) = (moves.clone(), self.catalog.fleet_version);
+        let has_news = start.map_or(stored < fleet || is_lost, |start| start.time.is_some() && start.fleet.is_some());
         let is_due = has_news && asked.is_none_or(|(_, at)| self.now - at >= MOVES_RETRY);
         if !is_due || self.registry.archive.is_none() {
             return;
@@ -144,8 +151,8 @@ impl State {
             Some(start) if lacks_homes => {
                 (start.needs_homes, moves.asked, moves.restored_at) = (true, None, moves.restored_at.or(start.time));
             }
-            None if fleet <= moves.stored => {}
-            _ => (moves.stored, moves.asked, moves.start) = (fleet.max(moves.stored), None, None),
+            None if fleet <= moves.stored && !moves.is_lost => {}
+            _ => (moves.stored, moves.asked, moves.start, moves.is_lost) = (fleet.max(moves.stored), None, None, false),
         }
     }
 

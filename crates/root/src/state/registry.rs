@@ -27,6 +27,11 @@ pub(super) struct Registry {
     pub archive: Option<u64>,
     /// Until then, what each hub has offered, in the order and with the times of their first offers.
     pub archive_offers: Vec<(HubId, u64, tiertrack_protocol::time::Mono)>,
+    /// What roots have been given as `--archive`, and the hubs whose offers have named one of those.
+    #[serde(default)]
+    pub archive_urls: BTreeSet<String>,
+    #[serde(default)]
+    pub named_offers: BTreeSet<HubId>,
     /// The joins that a restore took out of `joined`. They go by name, since it may have taken their depots too.
     recalled_joins: BTreeSet<(String, u64)>,
     pub moves: super::moves::Moves,
@@ -60,6 +65,8 @@ pub enum RegistryChange {
         root: String,
         facts: NodeFacts,
     },
+    /// A root has been given this `--archive`.
+    NameArchive(String),
 }
 
 impl State {
@@ -129,6 +136,10 @@ impl State {
                 self.invite(who, time, &depot, Invitation { key, expires_at, used_for: None })
             }
             RegistryChange::Redeem { time, depot, key, serial } => self.redeem(time, depot, key, serial),
+            RegistryChange::NameArchive(url) => {
+                self.registry.archive_urls.insert(url);
+                Ok(())
+            }
             RegistryChange::RootFacts { root, facts } => {
                 self.registry.roots.insert(root, facts);
                 Ok(())

@@ -63,8 +63,7 @@ fn a_folder_that_up_cannot_make_at_first_is_made_once_it_can_be() {
 
 /// All is lost but the object that names the archive, which docs/archive.md says to make again.
 #[test]
-#[should_panic(expected = "its readings have no labels")]
-fn known_issue_an_archive_that_is_started_again_never_gets_the_fleet() {
+fn an_archive_that_is_started_again_gets_the_fleet() {
     let mut network = Network::start_with(write_fleet, &QUICK);
     let (old, new) = (network.path("network/archive"), network.path("new"));
     let archive_through_each_hub = |network: &Network| {
@@ -82,5 +81,5 @@ fn known_issue_an_archive_that_is_started_again_never_gets_the_fleet() {
     fs::rename(old.join("id"), new.join("id")).unwrap();
     restart_hubs(&mut network, Some(&new));
     archive_through_each_hub(&network);
-    assert!(new.join("fleet").exists(), "its readings have no labels");
+    until("its readings have labels", || new.join("fleet").exists());
 }

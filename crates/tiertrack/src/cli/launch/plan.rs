@@ -156,6 +156,7 @@ impl Plan {
                     peers.for_each(|peer| option("--peer", &peer.remote(2)));
                     option("--fleet", &folder.fleet().display());
                     option("--token-file", &folder.token_file().display());
+                    self.archive.iter().for_each(|url| option("--archive", url));
                     self.tune.iter().for_each(|setting| option("--tune", setting));
                     if let Some(life) = self.certificate_life {
                         option("--certificate-life", &format!("{}s", life.as_secs()));

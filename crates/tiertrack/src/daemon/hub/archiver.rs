@@ -52,6 +52,8 @@ struct Worker {
     /// Objects stored since the last merge.
     unmerged: Cell<usize>,
     merge_is_due: Notify,
+    /// The fleet has been found in the archive, since this start and since that last failed or was merged.
+    has_seen_fleet: Cell<bool>,
     fetches: Semaphore,
     fleet: FleetArchiver,
     bytes: Counter,
@@ -77,6 +79,7 @@ impl Archiver {
             hub,
             unmerged,
             merge_is_due,
+            has_seen_fleet: Cell::new(false),
             fetches: Semaphore::new(MOST_FETCHES),
             fleet: FleetArchiver::default(),
             bytes,
@@ -146,11 +149,27 @@ impl Worker {
                     self.bytes.inc_by(stored.bytes);
                     self.unmerged.update(|count| count + 1);
                     self.merge_is_due.notify_one();
+                    self.look_for_fleet().await;
                     return stored.refused;
                 }
                 Err(error) => self.note_failure(&error, "store readings"),
             }
+            self.has_seen_fleet.set(false);
             tokio::time::sleep(RETRY).await;
+        }
+    }
+
+    /// An archive that is started again has the old one's id, so the roots cannot tell that it lacks what they have had stored.
+    async fn look_for_fleet(&self) {
+        if !self.has_seen_fleet.get() || self.unmerged.get() >= MERGE_AFTER {
+            match async { self.given()?.has_any_fleet().await }.await {
+                Ok(true) => self.has_seen_fleet.set(true),
+                Ok(false) => {
+                    self.has_seen_fleet.set(false);
+                    self.outbox.send(ArchiveReply::LacksFleet).ok();
+                }
+                Err(error) => self.note_failure(&error, "look for the fleet"),
+            }
         }
     }
 

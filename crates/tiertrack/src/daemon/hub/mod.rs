@@ -117,6 +117,7 @@ pub fn run(
             None => hub.with_unknown_debt(),
         };
         let (beside_keys, mut hub) = BesideKeys::open(&node.tls, hub);
+        archive.iter().for_each(|url| hub.set_archive_url(url.to_string()));
         if !no_archive {
             hub.expect_archive();
         }

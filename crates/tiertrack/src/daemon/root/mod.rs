@@ -92,6 +92,9 @@ pub struct Args {
     /// A file that holds the first administrator's token. Ignored once the network is founded.
     #[arg(long, value_name = "FILE", requires = "fleet")]
     token_file: Option<PathBuf>,
+    /// The hubs' --archive. A root never reads it. Without this, a new network archives nothing until most hubs have named the same one.
+    #[arg(long, value_name = "URL")]
+    archive: Option<tiertrack_archive::Location>,
     /// A protocol setting to found the network with.
     #[arg(long, value_name = "KEY=VALUE")]
     tune: Vec<String>,
@@ -202,7 +205,11 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         stamp: Arc::new(move || stamper.stamp(&wall)),
     });
     let ((inquire, inquirers), (receive, receipts)) = (mpsc::channel(1), watch::channel(None));
-    let registrar = Registrar { identity: dialer.identity.clone(), life: args.certificate_life };
+    let registrar = Registrar {
+        identity: dialer.identity.clone(),
+        life: args.certificate_life,
+        archive: args.archive.as_ref().map(ToString::to_string),
+    };
     let history = kept_history::KeptHistory::open(&args.node.tls, !args.peers.is_empty());
     let (root, outputs) = (
         Root::new(args.node.name, group.clone(), clock, shared_status.leaders.clone(), inquire, registrar, history),

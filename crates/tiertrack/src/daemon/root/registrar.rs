@@ -33,6 +33,8 @@ const LONGEST_WARNING: Duration = Duration::from_secs(30 * 86_400);
 /// What a root needs in order to sign.
 pub(super) struct Registrar {
     pub identity: Identity,
+    /// Its `--archive`.
+    pub archive: Option<String>,
     /// How long the certificates that it signs last.
     pub life: Duration,
 }
@@ -198,6 +200,9 @@ impl Root {
 
     async fn present(&self) -> Result<(), ApiError> {
         self.be_sure().await?;
+        if let Some(url) = self.registrar.archive.clone() {
+            self.commit(Command::Registry(RegistryChange::NameArchive(url))).await?;
+        }
         let facts = enrolment::facts(&self.registrar.identity.holder(), RELEASE.into(), None);
         self.commit(Command::Registry(RegistryChange::RootFacts { root: self.name.to_string(), facts })).await.map(drop)
     }
