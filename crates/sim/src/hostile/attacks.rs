@@ -6,9 +6,7 @@ use tiertrack_protocol::history::{Act, Block, Entry};
 use tiertrack_protocol::message::{
     DepotToHub, Fetch, HubHeartbeat, HubToDepot, HubToRoot, Need, Presence, Usage, Welcome,
 };
-use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::time::Duration;
-use tiertrack_protocol::warrant::Lead;
 use tiertrack_protocol::{Cursor, DepotConfig, Role, Token};
 use tiertrack_query::{Batch, ExcursionEvent, Extremes, Key, Layout, Mark, Sensor, Span, Stage};
 use tiertrack_records::fetch::Ask;
@@ -322,25 +320,14 @@ fn a_hub_cannot_move_a_log_ahead_by_its_heartbeats() {
 #[test]
 #[should_panic(expected = "its coverage is ahead")]
 fn known_issue_a_stolen_depot_key_moves_its_own_log_ahead_for_good() {
-    struct Ahead;
-    impl Lies for Ahead {
-        fn after_to_hub(&mut self, message: &DepotToHub) -> Option<DepotToHub> {
-            matches!(message, DepotToHub::Opening { .. }).then(|| message.clone())
-        }
-
-        fn to_hub(&mut self, message: &mut DepotToHub) {
-            match message {
-                DepotToHub::Opening { .. } => {
-                    *message = DepotToHub::Lead(Lead::new(EPOCH + DAY, &PretendKey::depot("d0")))
-                }
-                DepotToHub::Report(report) => {
-                    (report.cursor.time, report.records) = (report.cursor.time + DAY / 2, None)
-                }
-                _ => {}
-            }
-        }
+    // The thief has only to run the depot with a fast clock. The real one then starts on a new disk, with a true clock.
+    let mut world = network(THIEF_DEPOT, 1, false).unwrap();
+    for action in
+        [Action::Reboot { depot: 0, error: DAY / 2 }, Action::Wipe { depot: 0 }, Action::Reboot { depot: 0, error: 0 }]
+    {
+        world.run_for(20_000).and_then(|()| world.act(action)).unwrap();
     }
-    let world = under_attack(THIEF_DEPOT, Ahead);
+    world.run_for(60_000).unwrap();
     assert!(world.control.state.cursor(0).time < EPOCH + DAY / 4, "its coverage is ahead");
 }
 

@@ -47,7 +47,7 @@ fn after_reading(selected: &str, (every, over): (&str, Option<&str>), age: Time)
     let (mut state, mut log, layout) = (State::default(), MemoryLog::new(), Arc::new(catalog.compiler().layout(0)));
     state.apply(Command::Found { catalog: catalog.into(), tuning: Tuning::default(), admin: [0; 32], time: NOW });
     let clock = LeaderClock { epoch: 1, mono: Mono::ZERO };
-    state.apply(Command::Tick { clock, root: 1, time: NOW, is_behind: false });
+    state.apply(Command::Tick { clock, root: 1, time: NOW, is_behind: false, lacks_time: false });
     state.apply(Command::Alarms(Verdicts { time: NOW, judged: state.unjudged_windows(), ..Verdicts::default() }));
 
     let mut evaluator = Evaluator::at(&log, layout.clone(), Floor::NONE, NOW - 1).unwrap();

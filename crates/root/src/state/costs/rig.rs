@@ -82,7 +82,13 @@ impl Rig {
 
     pub fn tick(&mut self) {
         self.clock.mono += TICK;
-        self.apply(Command::Tick { clock: self.clock, root: 1, time: self.time(), is_behind: false });
+        self.apply(Command::Tick {
+            clock: self.clock,
+            root: 1,
+            time: self.time(),
+            is_behind: false,
+            lacks_time: false,
+        });
     }
 
     pub fn happen(&mut self, hub: HubId, event: LinkEvent) {

@@ -103,7 +103,7 @@ impl Story {
         let (mut state, mut events, mut paged) = (founded(), Vec::new(), BTreeMap::new());
         for second in 1..=LAST {
             let clock = LeaderClock { epoch: 1, mono: Mono::ZERO + Duration::from_secs(second) };
-            state.apply(Command::Tick { clock, root: 1, time: at(second), is_behind: false });
+            state.apply(Command::Tick { clock, root: 1, time: at(second), is_behind: false, lacks_time: false });
             let windows = self.windows.iter().filter(|it| it.start == second).cloned().map(window);
             let relabel = (self.relabel == Some(second)).then(|| Change::ApplyFleet(fleet("vaccines").into()));
             windows.chain(relabel).for_each(|it| change(&mut state, second, it));
