@@ -1,6 +1,6 @@
 # A root's folder of 0.2.0 or 0.3.0 is refused if a depot lately lost its disk or was retired
 
-It is [open](../../docs/known-issues/stuck-or-late/a-folder-of-0.3.0-is-refused-if-a-depot-lately-lost-its-disk.md), and no fix has been tried.
+It is [partly open](../../docs/known-issues/stuck-or-late/a-folder-of-0.3.0-is-refused-if-a-depot-lately-lost-its-disk.md).
 
 **Found by** an outside test of upgrades.
 
@@ -8,7 +8,13 @@ It is [open](../../docs/known-issues/stuck-or-late/a-folder-of-0.3.0-is-refused-
 
 **Cause.** Those releases' reports are [left out, and sent again by depots](../migrating-a-folder.md). One that has lost its disk cannot, so the conversion refuses rather than lose what had counted.
 
-**Fix to try.** Replay their reports too, as [those of 0.4.0](../replaying-a-log-of-0.4.md) are. That needs their old meaning kept in `migrate`.
+**Fix, in part.** A hub parks such a depot, and so writes its exact open values into the old log. With its last cursor, its events, and the entries that only it can have made, that is all it had reported.
+It then departs as at a break, and those take the place of its values at the snapshot. `what_a_depot_had_reported_before_it_lost_its_disk_or_was_retired_outlives_the_upgrade` shows it on folders that 0.3.0 wrote.
+The first version doubted any window that came twice, and so refused every depot with a late reading.
+On real programs, six upgrades gave the same answers and excursions as 0.3.0 had: a wipe, an old image and a retirement, each with a snapshot and without. Of five folders kept from an earlier run of those, two are still refused.
 
-**Test.** `known_issue_a_roots_folder_from_before_0_4_is_refused_if_a_depot_lost_its_disk_since_its_snapshot`.
+**What is left.** Hubs merge their depots' entries, so a shared window that has ended cannot be parted. Only replaying every report would give its total. That needs to know which were void, and the log does not say:
+0.3.0 begins a generation in some twenty places, several of which go by its placement and its budget. A guess would turn a refusal into a wrong answer, so it was not built.
+
+**Test of what is left.** `known_issue_a_roots_folder_from_before_0_4_is_refused_if_a_depot_lost_its_disk_since_its_snapshot`.
 `a_roots_folder_that_depots_cannot_complete_is_refused_until_it_is_called_a_restore` demands the refusal, and a fix must replace it.

@@ -55,6 +55,7 @@ pub use self::state::excursions::{
     Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Maintenance, MaintenanceWindow, OwedPage, Pages,
     RuleCaption,
 };
+pub use self::state::last_reports::LastReport;
 pub use self::state::paging::{Delivered, Notice};
 pub use self::state::registry::RegistryChange;
 pub use self::state::{SnapshotError, State};

@@ -1,5 +1,6 @@
 //! The roots' state, from a backup or from a root's folder.
 
+mod last_reports;
 #[cfg(test)]
 mod sliding;
 mod with_reports;
@@ -95,7 +96,8 @@ fn read_remnants(stored: Vec<StoredRemnant>) -> Vec<Remnant> {
 }
 
 /// Makes a state from a root's snapshot and the entries after it. What hubs said to a release before 0.4.0 is left out, since this one
-/// would make something else of it, and the state waits for depots to send that again. It is refused if one cannot.
+/// would make something else of it, and the state waits for depots to send that again. It is refused if one cannot, and
+/// its [last report](last_reports) cannot be told from its neighbours'.
 ///
 /// Given a random `restore_id`, it is instead restored to what there is, and waits for nobody.
 pub fn state_of_folder(
@@ -140,6 +142,7 @@ struct Replay {
     reached: BTreeMap<DepotId, Reached>,
     /// The own time of the newest reading that each depot has reported.
     newest: BTreeMap<DepotId, Time>,
+    trails: last_reports::Trails,
     /// What has happened since the snapshot that no depot can send again.
     beyond_recall: BTreeSet<String>,
     /// How many versions of the catalog were made by depots' offers of sensors, as far as is known.
@@ -183,12 +186,13 @@ impl Replay {
     /// A report that was void counts too. Its depot has that much to send all the same.
     fn note(&mut self, message: &Value) -> Result<(), Error> {
         let Some(report) = message.of_variant("Report") else { return Ok(()) };
+        self.trails.follow(&self.state, report)?;
         for member in report.get("members")?.items() {
             let depot: DepotId = member.copy("depot")?;
-            let Some(entry) = self.state.catalog().depots.get(depot as usize) else { continue };
-            if member.copy::<Time>("cursor.floor.logged_at")? > self.state.cursor(depot).time {
-                self.beyond_recall.insert(format!("depot {} was reset", entry.name));
+            if depot as usize >= self.state.catalog().depots.len() {
+                continue;
             }
+            self.state.note_report_left_out(depot);
             self.note_version(member.copy("cursor.version")?);
             let newest = self.newest.entry(depot).or_insert(-1);
             *newest = member.copy::<Time>("cursor.newest")?.max(*newest);
@@ -210,12 +214,7 @@ impl Replay {
     }
 
     fn await_depots(&mut self) -> Result<(), Error> {
-        for (&depot, reached) in &self.reached {
-            let entry = &self.state.catalog().depots[depot as usize];
-            if entry.retired_at.is_some() && reached.covered_to > self.state.cursor(depot).time {
-                self.beyond_recall.insert(format!("retired depot {} made its last report", entry.name));
-            }
-        }
+        self.beyond_recall.extend(std::mem::take(&mut self.trails).hand_over(&mut self.state));
         if !self.beyond_recall.is_empty() {
             return Err(Error::new(format!(
                 "since its last snapshot {}, so depots cannot send again all that was counted. Nothing has been changed. Run \

@@ -81,7 +81,9 @@ impl State {
         // A quiet depot rests again once it has reported its retirement.
         let wait = if self.has_heard_of_retirement(id) { ARREARS_WAIT + self.leeway(id) } else { ARREARS_WAIT };
         let is_recent = depot.arrears.is_some_and(|arrears| self.now - arrears.heard.0 < wait);
-        self.is_gathering() || (self.owes(id) && (is_recent || self.is_staging_for(id)))
+        self.is_gathering()
+            || self.catch_up.left_out.contains(&id)
+            || (self.owes(id) && (is_recent || self.is_staging_for(id)))
     }
 
     /// A backlog moves no cursor until all of it has come, and needs nothing more of its depot.

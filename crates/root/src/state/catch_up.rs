@@ -15,6 +15,7 @@ use tiertrack_query::{DepotId, Time};
 
 use super::State;
 use super::excursions::RecalledNotes;
+use super::last_reports::LastReport;
 use crate::{Acknowledgement, Change, Command, Outcome};
 
 /// Rows are current this long after their depots are. One that is still held was held before, and for good.
@@ -47,13 +48,18 @@ pub(super) struct CatchUp {
     pub acknowledgements: RecalledNotes,
     #[serde(default)]
     pub audited_notes: RecalledNotes,
+    /// While a folder is being replayed, the depots whose reports have been left out.
+    #[serde(skip)]
+    pub left_out: BTreeSet<DepotId>,
+    #[serde(default)]
+    pub last_reports: BTreeMap<DepotId, LastReport>,
 }
 
 impl CatchUp {
-    /// Notes go on waiting for their excursions.
+    /// Notes go on waiting for their excursions, and last reports for their neighbours.
     pub fn end(&mut self) {
-        let CatchUp { acknowledgements, audited_notes, .. } = std::mem::take(self);
-        *self = CatchUp { acknowledgements, audited_notes, ..CatchUp::default() };
+        let CatchUp { acknowledgements, audited_notes, last_reports, .. } = std::mem::take(self);
+        *self = CatchUp { acknowledgements, audited_notes, last_reports, ..CatchUp::default() };
     }
 
     /// Call for depots that earlier roots may have covered further.
@@ -106,7 +112,10 @@ impl State {
 
     /// From now on it [`State::is_catching_up`], until every depot is back where it had been.
     pub fn await_depots(&mut self, mut reached: BTreeMap<DepotId, Reached>) {
-        self.catch_up.resets = reached.keys().map(|&it| (it, self.cursor(it).reset_at)).collect();
+        let reset_at =
+            |it| self.catch_up.last_reports.get(&it).map(|last| last.cursor.time).or(self.cursor(it).reset_at);
+        self.catch_up.resets = reached.keys().map(|&it| (it, reset_at(it))).collect();
+        self.catch_up.left_out.clear();
         reached.retain(|&depot, &mut it| !self.has_reached(depot, it));
         self.catch_up.reached = reached;
         self.review_catch_up();
@@ -150,7 +159,8 @@ impl State {
 
     /// Call at each tick.
     pub(super) fn review_catch_up(&mut self) {
-        if !self.is_catching_up() || self.is_gathering() || self.depots_to_catch_up().next().is_some() {
+        let has_more_to_come = self.is_gathering() || !self.catch_up.last_reports.is_empty();
+        if !self.is_catching_up() || has_more_to_come || self.depots_to_catch_up().next().is_some() {
             return;
         }
         let since = *self.catch_up.covered_at.get_or_insert(self.now);

@@ -164,13 +164,17 @@ impl State {
     /// Lets a whole orphan go. Its part of `latest` is dropped, and its open windows keep its part as far as that is known.
     pub(super) fn dissolve(&mut self, id: CohortId) {
         let parts: Spans<Cell> = self.cohorts[&id].intervals.iter().collect();
+        let members = Vec::from_iter(self.cohorts[&id].members.iter().copied());
+        let is_replaced = self.replace_values_of(&members);
         for (&key, &span) in &parts {
             self.set_part(id, key, None);
-            self.enter(key, span);
+            if !is_replaced {
+                self.enter(key, span);
+            }
         }
         self.end_waits(id);
-        let members = Vec::from_iter(self.cohorts[&id].members.iter().copied());
         if let [only] = members[..]
+            && !is_replaced
             && self.is_to_be_let_go(only)
         {
             let depot = &mut self.depots[only as usize];
@@ -185,6 +189,7 @@ impl State {
     fn release(&mut self, id: DepotId) {
         assert!(self.hub_of(id).is_none(), "a depot is released only once no report can move its cursor");
         self.transfer(id, None);
+        self.take_last_report(id);
         let (old, is_retired) = (self.cursor(id), self.is_to_be_let_go(id));
         let per_depot = self.depots[id as usize].reported.per_depot.iter().map(|(key, _)| (key, None)).collect();
         self.move_depot(id, if is_retired { old } else { old.after_break() }, &per_depot);

@@ -10,7 +10,7 @@
 //! | Whether an operator's change is safe to make | `vetting` |
 //! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
-//! | A state that was made from an earlier release's | `assembly`, `timed_rules` |
+//! | A state that was made from an earlier release's | `assembly`, `last_reports`, `timed_rules` |
 //! | What spares a command from looking at the whole fleet | `depots`, `holders`, `paged`, and the tests in `costs`, which count `work` |
 //! | What holds between any two commands | `invariants` |
 //!
@@ -52,6 +52,7 @@ mod history;
 mod holders;
 mod hubs;
 mod invariants;
+pub(super) mod last_reports;
 pub(super) mod ledger;
 pub(crate) mod liveness;
 mod loss_history;

@@ -468,6 +468,7 @@ impl State {
             return self.declare_down(hub, "its link was closed, and a depot has lost it too");
         }
         let waiting = depots.into_iter().filter(|depot| !self.placement.moves.contains_key(depot));
+        let waiting = waiting.filter(|&depot| !self.has_last_report(depot));
         let queue: BTreeSet<_> = waiting.map(|depot| (self.cursor(depot).time + self.leeway(depot), depot)).collect();
         if queue.is_empty() {
             return;

@@ -8,6 +8,7 @@ mod early_package;
 mod from_hubs;
 mod harm;
 mod killed;
+mod last_reports;
 mod network;
 mod old_backup;
 mod recording;
