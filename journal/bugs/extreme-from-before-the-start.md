@@ -8,4 +8,4 @@
 
 **Fix.** Both take it in, unless the rule reads `previous`.
 
-**Test.** The plan of that seed.
+**Test.** `a_run_that_a_late_reading_shows_begins_with_the_first_reading_after_a_gap`.

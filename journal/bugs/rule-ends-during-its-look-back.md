@@ -10,4 +10,4 @@ And a cut run was dropped as the repeat of a newer rule's, whose start then move
 **Fix.** A break cuts no later than the rule's end. The roots note where the depot first said that the rule had ended. A twin whose start may yet move makes no finished run a repeat.
 Bounding events by the depot's own cursor failed, since that moves on. A log of 0.4.0 is replayed without these, so that its ids stay.
 
-**Test.** `a_break_during_a_look_back_cuts_a_run_where_its_rule_had_ended`, and the three plans.
+**Test.** `a_break_during_a_look_back_cuts_a_run_where_its_rule_had_ended`, and `excursions/look_back_tests.rs` in the root.

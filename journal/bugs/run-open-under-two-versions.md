@@ -8,4 +8,4 @@
 
 **Fix.** A run that begins within another version's is held until the end of its report, and judged by its start then.
 
-**Test.** The plan of that seed.
+**Test.** `a_run_that_is_first_told_of_under_a_former_id_waits_for_the_cut_of_its_twin`.

@@ -7,8 +7,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use tiertrack_query::{
-    Catalog, Evaluator, Events, ExcursionEvent, ExcursionFinder, Extremes, Floor, Layout, Log, Logged, LookBack,
-    MemoryLog, Monitor, Queries, Reading, Relabels, RuleText, STRETCH, Sensor, SensorNo, Stage, Time,
+    Batch, Catalog, Evaluator, Events, ExcursionEvent, ExcursionFinder, Extremes, Floor, Layout, Log, Logged, LookBack,
+    MemoryLog, Monitor, Queries, Reading, Record, Relabels, RuleText, RunEnd, STRETCH, Sensor, SensorNo, Stage, Time,
 };
 
 use crate::random::{self, History, SENSORS_EACH};
@@ -248,4 +248,19 @@ fn a_value_that_has_stood_since_before_its_rule_is_told_of_by_each_sessions_firs
     let evaluator = Evaluator::at(&log, layout.into(), Floor::NONE, 90_000).unwrap();
     let told = |is_first| Vec::from_iter(evaluator.events_to_repeat(0, is_first).iter().map(|it| it.stage));
     assert_eq!([true, false].map(told), [vec![Stage::Confirmed(1000)], vec![]]);
+}
+
+/// The search for a run in progress takes that reading in, so its value may be among the extremes.
+#[test]
+fn a_run_that_a_late_reading_shows_begins_with_the_first_reading_after_a_gap() {
+    let layout = catalog().with_rules(&[("r".into(), rule("value > 0", "5s"))].into()).unwrap().compiler().layout(0);
+    let (mut log, at) = (MemoryLog::new(), |time| Reading { sensor: 0, time, value: 1000 });
+    [1000, 10_000, 12_000, 19_000].into_iter().for_each(|time| log.append(time, 1, &[at(time)]).unwrap());
+    log.append(19_500, 1, &[Reading { value: -1, ..at(19_500) }]).unwrap();
+    log.trim(2000).unwrap();
+    let mut evaluator = Evaluator::at(&log, layout.into(), Floor::NONE, 19_500).unwrap();
+    let others = vec![Record::Late { reading: at(13_000), before: Some(at(12_000)), after: at(19_000) }];
+    log.append_batch(Batch { logged_at: 20_000, boot: 1, readings: Vec::new(), others }).unwrap();
+    let events = evaluator.advance(&log, 20_000, usize::MAX, u64::MAX).unwrap().excursions;
+    assert_eq!(events.last().map(|it| it.stage), Some(Stage::Found { start: 10_000, end: RunEnd::At(19_500) }));
 }

@@ -13,6 +13,8 @@ mod depot_notes;
 mod edited_rules;
 mod events;
 mod explanations;
+#[cfg(test)]
+mod look_back_tests;
 mod maintenance;
 mod merging;
 mod owed;

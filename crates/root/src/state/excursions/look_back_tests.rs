@@ -1,0 +1,66 @@
+//! A rule is changed while its depot has yet to tell all of the one before.
+
+use tiertrack_protocol::{Cursor, Tuning};
+use tiertrack_query::{
+    Catalog, ExcursionEvent, Extremes, Fleet, FleetDepot, FleetHub, FleetSensor, RuleId, RuleText, RunEnd, Stage, Time,
+};
+
+use crate::{Change, Command, State};
+
+/// Rules 0 and 1 are put under one name, by versions 1 and 2.
+fn edited() -> State {
+    let fleet = Fleet {
+        hubs: vec![FleetHub { name: "h".into(), address: None }],
+        depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: vec![] }],
+        sensors: vec![FleetSensor { name: "s".into(), depot: "d".into(), labels: vec![] }],
+        ..Fleet::default()
+    };
+    let (mut state, catalog) = (State::default(), Catalog::found(&fleet, &[].into()).unwrap().into());
+    state.apply(Command::Found { catalog, tuning: Tuning::default(), admin: [0; 32], time: 0 });
+    for (time, when) in [(20_000, "value > 8"), (40_000, "value > 7")] {
+        let text = RuleText { when: when.into(), held_for: "5s".into(), ..RuleText::default() };
+        state.apply(Command::Admin { who: String::new(), time, change: Change::PutRule { name: "hot".into(), text } });
+    }
+    state
+}
+
+fn at(time: Time) -> Cursor {
+    Cursor { time, version: 2, ..Cursor::default() }
+}
+
+/// Takes a report of open runs, each with its rule, its start and the log time that confirmed it. Returns each listed rule, start and cut.
+fn report(state: &mut State, cursor: Cursor, runs: &[(RuleId, Time, Time)]) -> Vec<(RuleId, Time, bool)> {
+    let event = |&(rule, start, at): &(RuleId, Time, Time)| {
+        let (stage, extremes) = (Stage::Found { start, end: RunEnd::Open }, Some(Extremes::of(9000)));
+        ExcursionEvent { rule, sensor: 0, at, stage, extremes }
+    };
+    let before = std::mem::replace(&mut state.depots[0].reported.cursor, cursor);
+    state.take_excursions(0, before, &Vec::from_iter(runs.iter().map(event)));
+    state.excursions.newest_first(None, false).map(|(id, it)| (id.rule, it.start(id), it.is_cut)).collect()
+}
+
+#[test]
+fn a_cut_run_is_no_repeat_of_one_whose_start_may_yet_move() {
+    let mut state = edited();
+    report(&mut state, Cursor { looking_back: Some(0), ..at(50_000) }, &[(1, 10_000, 45_000)]);
+    report(&mut state, Cursor { looking_back: Some(1), ..at(52_000) }, &[(0, 10_000, 21_000)]);
+    assert_eq!(report(&mut state, at(54_000), &[(1, 5000, 45_000)]), [(0, 10_000, true), (1, 5000, false)]);
+}
+
+/// Its disk was full when it first said so, and it logged that it had heard only at 60 s.
+#[test]
+fn a_rule_lists_nothing_from_after_the_end_that_its_depot_reported_during_the_look_back() {
+    let mut state = edited();
+    for time in [42_000, 60_000] {
+        report(&mut state, Cursor { looking_back: Some(0), ..at(time) }, &[]);
+    }
+    assert_eq!(report(&mut state, at(62_000), &[(0, 10_000, 60_000)]), []);
+}
+
+#[test]
+fn a_run_that_is_first_told_of_under_a_former_id_waits_for_the_cut_of_its_twin() {
+    let (mut state, runs) = (edited(), [(0, 10_000, 21_000), (1, 30_000, 39_000), (1, 10_000, 39_000)]);
+    assert_eq!(report(&mut state, Cursor { ending: Some(2), ..at(39_500) }, &runs), [(0, 10_000, false)]);
+    assert_eq!(report(&mut state, at(42_000), &[]), [(1, 10_000, false), (0, 10_000, true)]);
+    assert_eq!(Vec::from_iter(state.excursions.open().map(|id| id.start)), [30_000]);
+}
