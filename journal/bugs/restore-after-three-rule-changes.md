@@ -10,4 +10,6 @@ The simulated case ran with no such list, as no real depot does, so it could not
 
 **Fix.** [The list is now the roots' own word](../one-list-of-excursions.md), and keeps their ids under rules that have gone. The case has a list. We never made the simulator drop a listing, so what 0.4.0 did is not traced.
 
+The case then showed a second fault. A restored note went to an older listing of its run, since the roots took a depot that was still catching up to have told all. They now wait until it is covered to the present. Its liveness would not do, since that comes from the backup and looks recent.
+
 **Test.** `a_restore_keeps_excursions_ids_after_three_changes_of_their_rule`.

@@ -252,15 +252,29 @@ fn a_value_that_has_stood_since_before_its_rule_is_told_of_by_each_sessions_firs
 
 /// The search for a run in progress takes that reading in, so its value may be among the extremes.
 #[test]
-fn a_run_that_a_late_reading_shows_begins_with_the_first_reading_after_a_gap() {
+fn a_run_that_a_late_reading_shows_begins_with_the_oldest_reading_that_a_gap_leaves() {
     let layout = catalog().with_rules(&[("r".into(), rule("value > 0", "5s"))].into()).unwrap().compiler().layout(0);
     let (mut log, at) = (MemoryLog::new(), |time| Reading { sensor: 0, time, value: 1000 });
-    [1000, 10_000, 12_000, 19_000].into_iter().for_each(|time| log.append(time, 1, &[at(time)]).unwrap());
+    [500, 1000, 10_000, 12_000, 19_000].into_iter().for_each(|time| log.append(time, 1, &[at(time)]).unwrap());
     log.append(19_500, 1, &[Reading { value: -1, ..at(19_500) }]).unwrap();
     log.trim(2000).unwrap();
     let mut evaluator = Evaluator::at(&log, layout.into(), Floor::NONE, 19_500).unwrap();
     let others = vec![Record::Late { reading: at(13_000), before: Some(at(12_000)), after: at(19_000) }];
     log.append_batch(Batch { logged_at: 20_000, boot: 1, readings: Vec::new(), others }).unwrap();
     let events = evaluator.advance(&log, 20_000, usize::MAX, u64::MAX).unwrap().excursions;
-    assert_eq!(events.last().map(|it| it.stage), Some(Stage::Found { start: 10_000, end: RunEnd::At(19_500) }));
+    assert_eq!(events.last().map(|it| it.stage), Some(Stage::Found { start: 1000, end: RunEnd::At(19_500) }));
+}
+
+/// An old disk may still have the log from before its depot's break.
+#[test]
+fn a_new_rule_reads_no_late_reading_from_before_a_break() {
+    let mut catalog = catalog();
+    catalog.put_rule("r", &rule("value > 0", "5s"), 25_000).unwrap();
+    let (mut log, at) = (MemoryLog::new(), |time| Reading { sensor: 0, time, value: 1000 });
+    log.append(9000, 1, &[at(9000)]).unwrap();
+    let others = vec![Record::Late { reading: at(8000), before: None, after: at(9000) }];
+    log.append_batch(Batch { logged_at: 9500, boot: 1, readings: Vec::new(), others }).unwrap();
+    [10_100, 20_000, 30_000].into_iter().for_each(|time| log.append(time, 1, &[at(time)]).unwrap());
+    let events = backfill(&log, &catalog.monitors(0), Floor { logged_at: 10_000, time: -1 }, 30_000, STRETCH);
+    assert_eq!(events[0].stage, Stage::Confirmed(10_100));
 }

@@ -97,28 +97,6 @@ fn a_preview_ends_a_run_that_an_earlier_preview_listed() {
 }
 
 #[test]
-fn a_new_rule_reads_no_late_reading_from_before_a_break() {
-    let mut world = hushed(plan());
-    let late = now(&world) - 1000;
-    read(&mut world, 0, WARM, 1000);
-    read_late(&mut world, late);
-    play(&mut world, &[(Action::Backup { depot: 1 }, 1000)]);
-    stay_warm(&mut world, 5);
-    wipe(&mut world, 1, true);
-    play(&mut world, &[(Action::Restore { depot: 1 }, 0), (START, 0)]);
-    while world.control.state.cursor(1).broke_at.is_none() {
-        assert!(world.now < 300_000, "it makes no break");
-        world.run_for(100).unwrap();
-    }
-    world.run_for(3000).unwrap();
-    let start = now(&world);
-    stay_warm(&mut world, 130);
-    put_rule(&mut world, 5000);
-    stay_warm(&mut world, 10);
-    assert_eq!(starts(world), [start]);
-}
-
-#[test]
 fn a_break_during_a_look_back_cuts_a_run_where_its_rule_had_ended() {
     let mut world = slow_to_look_back(plan());
     put_rule(&mut world, 5000);

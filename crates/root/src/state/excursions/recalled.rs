@@ -6,6 +6,7 @@ use itertools::Itertools;
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::Act;
+use tiertrack_protocol::timing::STALE_AFTER;
 use tiertrack_query::{DepotId, ExcursionEvent, RuleId, SensorNo, Time};
 
 use super::{Acknowledgement, ExcursionId};
@@ -87,9 +88,10 @@ impl State {
             return Some(id);
         } else if cursor.is_restored
             || cursor.time < noted_at
-            || self.catalog.rules.get(id.rule).is_some_and(|it| it.terms_at(id.depot).since >= Some(cursor.time))
             || cursor.looking_back.or(cursor.ending).is_some()
             || self.is_absent(id.depot)
+            // One that is still catching up is not absent, and a note's time is only some root's clock.
+            || Some(cursor.time + STALE_AFTER + self.leeway(id.depot)) < self.ticked_at
         {
             return None;
         }
