@@ -45,8 +45,13 @@ It can confirm a clock that was wrong at boot, if it knows the error. That depot
 |---|---|---|
 | Ingress in a calm network | | The same |
 | A place or a member's revision | | About 70 bytes more going down, which is 1.3 bytes of acknowledgements going up |
-| A welcome | | 70 bytes more, and the root's certificate once on each link |
+| A welcome | | 70 bytes more, and the root's certificate once on each link: 220 bytes, or about 500 once the issuer has renewed it |
 | A depot whose clock is over 2 s slow or 30 s fast, at each start or step | | One more round trip to the roots, and about 15 bytes of ingress beside its packet |
 | A depot with an unset clock, at a hub that has lost its roots | Took that hub's time | Answers 503 until a root is reached |
 
+Only the certificates' sizes were measured. The other bytes are counted from the fields, and ingress has not been benchmarked again.
+On a loaded machine `openssl speed ed25519` takes 46 µs to sign and 117 µs to check. A root signs once for each depot that a change touches, and a depot checks two or three signatures at a welcome.
+In `perf` over 12 simulated seeds, hashing and signing had about 1.5% of the samples, going by the functions' names.
+
 A warrant first had its config's hash, 32 bytes that a depot can work out. With those, two cases that run a hub at the edge of its budget failed. So the hash is signed, and not sent.
+The difference was a few acknowledgements, so `a_busy_hub_is_hardly_slowed_even_when_leaders_change` has little room in its first minute.
