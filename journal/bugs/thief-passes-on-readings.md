@@ -1,13 +1,14 @@
-# A depot's key passes on false readings of any sensor that was once there
-
-It is [open](../../docs/known-issues/theft/a-stolen-depot-key-passes-on-false-readings-of-a-sensor-that-has-left.md), and no fix has been tried.
+# A depot's key passed on false readings of any sensor that was once there
 
 **Found by** a review of SECURITY.md, which stated it with no known issue.
 
-**How it showed.** In the simulator a depot passes on a reading that is dated an hour after its sensor left, and it counts.
+**How it showed.** In the simulator a depot passes on a reading that is dated an hour after its sensor left, and it counted at the new depot.
 
-**Cause.** An honest depot passes on what it took before it heard of a move, which may be any time later. The new depot takes that on trust.
+**Cause.** An honest depot passes on what it took before it heard of a move, which may be any time later. The new depot took that on trust.
 
-**Fix to try.** Make a passed reading pending if it is dated after the old depot reported that it had heard of the move. Earlier ones cannot be told from true ones.
+**Fix.** The roots keep the time at which each release was reported, and send it with each parcel that they deliver. A reading that is dated over ten minutes later is pending at the new depot as `suspect`.
+Earlier ones were the old depot's to take, and cannot be told from true ones.
 
-**Test.** `known_issue_a_stolen_depot_key_passes_on_false_readings_of_a_sensor_that_has_left`.
+**Why it is not refused.** An old image that is cut off can take true readings of that sensor for days. Those now need an operator, which is the cost. It also costs about 10 bytes of state for each release.
+
+**Test.** `a_reading_that_is_passed_on_counts_only_if_its_old_depot_could_have_taken_it`.

@@ -127,7 +127,7 @@ fn unless_lost<T>(outcome: Result<T>) -> Result<Option<T>> {
 }
 
 /// Puts each reading back in its batch.
-fn batches_of(object: &Object, section: &Section) -> Result<Vec<Batch>> {
+pub(crate) fn batches_of(object: &Object, section: &Section) -> Result<Vec<Batch>> {
     let (mut series, mut batches) = (BTreeMap::<SensorNo, VecDeque<Point>>::new(), Vec::new());
     for run in object.runs(section) {
         let (number, points) = run?;

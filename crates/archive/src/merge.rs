@@ -89,16 +89,20 @@ fn join<'a>(chain: Chain<'a>, builder: &mut Builder) -> Result<(), (Input<'a>, E
     }
     let (mut order, mut outlines) = (Order::default(), OrderWriter::default());
     let mut rejected = BTreeMap::new();
+    let too_large = |object: &Object| damaged(&object.path, "it has too large a batch");
     for &input @ (object, section) in &chain.inputs {
         let own = section.order.as_ref().expect("only sections with an order are joined");
-        let too_large = |_| damaged(&object.path, "it has too large a batch");
-        let read = own.read(&object.path, &object.bytes_of(&own.part), |it| outlines.push(it).map_err(too_large));
+        let read = own.read(&object.path, &object.bytes_of(&own.part), |it| {
+            outlines.push(it.clone()).map_err(|_| too_large(object))
+        });
         read.map_err(|error| (input, error))?;
         own.marks.iter().skip(order.marks.len().min(1)).for_each(|&mark| order.note_mark(mark));
         order.fleets.extend(section.coverage.all().span().unwrap_or_default().0, &own.fleets);
         own.pending.into_iter().for_each(|times| order.note_pending(times));
         own.rejected.iter().for_each(|it| widen(&mut rejected, it.clone()));
     }
+    let last = chain.inputs[chain.inputs.len() - 1];
+    let outlines = outlines.finish().map_err(|_| (last, too_large(last.0)))?;
     order.rejected = rejected.into_values().collect();
 
     let mut sensors = Vec::from_iter(chain.names.iter().map(|(&number, &name)| (name, number)));
@@ -120,7 +124,7 @@ fn join<'a>(chain: Chain<'a>, builder: &mut Builder) -> Result<(), (Input<'a>, E
     if let Some(place) = runs.iter_mut().position(|runs| runs.next().is_some()) {
         return Err((chain.inputs[place], damaged(&chain.inputs[place].0.path, "its sensors are out of order")));
     }
-    builder.add(&chain.inputs[0].1.depot, chain.coverage, blocks, (order, outlines.finish()));
+    builder.add(&chain.inputs[0].1.depot, chain.coverage, blocks, (order, outlines));
     Ok(())
 }
 

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
+use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use object_store::path::Path;
@@ -15,6 +16,7 @@ use crate::names::{
 };
 use crate::object::{Object, damaged};
 use crate::section::Coverage;
+use crate::signers::{Signers, is_signed};
 use crate::store::unless_gone;
 use crate::{Archive, Error, Result, compute};
 
@@ -43,11 +45,22 @@ pub enum Problem {
     Empty(String),
     /// A hub has moved this object here, because one depot's part of it is forged. The other parts were merged.
     SetAside(String),
+    /// This object has records under the depot's name that it has not signed.
+    Unsigned { name: String, depot: String },
 }
 
 impl Archive {
     /// `expected` is how far each depot is said to be archived. It must have been learned before this is called.
     pub async fn verify(&self, expected: &BTreeMap<String, i64>) -> Result<InquiryResult> {
+        self.verify_with(expected, None).await
+    }
+
+    /// The same, and given `signers` it checks each depot's signatures too.
+    pub async fn verify_with(
+        &self,
+        expected: &BTreeMap<String, i64>,
+        signers: Option<Arc<dyn Signers>>,
+    ) -> Result<InquiryResult> {
         self.check_folder()?;
         let (mut findings, mut needed) = (InquiryResult::default(), BTreeSet::new());
         // A marker that is written from now on may be of a depot whose folders come too late to be read.
@@ -56,11 +69,11 @@ impl Archive {
             marked.iter().filter_map(|it| Some(it.location.filename()?.to_owned())).collect();
         // Hubs go on writing, so a later level may have readings that are newer than this look at an earlier one. Each
         // hole is therefore looked for again, and is real only if it is still there.
-        self.check_levels(None, &mut findings, &mut needed).await?;
+        self.check_levels(None, signers, &mut findings, &mut needed).await?;
         let holes = holes(&findings, expected);
         if !holes.is_empty() {
             let mut again = InquiryResult::default();
-            self.check_levels(Some(&holes), &mut again, &mut BTreeSet::new()).await?;
+            self.check_levels(Some(&holes), None, &mut again, &mut BTreeSet::new()).await?;
             again.depots.into_iter().for_each(|(depot, found)| findings.depots.entry(depot).or_default().add(&found));
         }
         for (depot, hole) in holes {
@@ -97,6 +110,7 @@ impl Archive {
     async fn check_levels(
         &self,
         holes: Option<&BTreeMap<String, Ranges>>,
+        signers: Option<Arc<dyn Signers>>,
         findings: &mut InquiryResult,
         needed: &mut BTreeSet<Path>,
     ) -> Result<()> {
@@ -113,7 +127,8 @@ impl Archive {
                 });
                 let checks = stream::iter(objects).map(async |(meta, _)| {
                     let object = self.get(&meta.location).await?;
-                    compute(move || check(object, level)).await
+                    let signers = signers.clone();
+                    compute(move || check(object, level, signers.as_deref())).await
                 });
                 let mut checks = pin!(checks.buffered(OBJECTS_AHEAD));
                 while let Some(outcome) = checks.next().await {
@@ -121,7 +136,12 @@ impl Archive {
                         Err(error @ (Error::Damaged { .. } | Error::Newer { .. })) => {
                             findings.problems.push(Problem::Unreadable(error));
                         }
-                        outcome => outcome?.into_iter().for_each(|object| tally(&object, level, findings, needed)),
+                        outcome => {
+                            if let Some((object, unsigned)) = outcome? {
+                                tally(&object, level, findings, needed);
+                                findings.problems.extend(unsigned);
+                            }
+                        }
                     }
                 }
             }
@@ -130,14 +150,18 @@ impl Archive {
     }
 }
 
-fn check(object: Object, level: &str) -> Result<Object> {
+fn check(object: Object, level: &str, signers: Option<&dyn Signers>) -> Result<(Object, Vec<Problem>)> {
+    let mut unsigned = Vec::new();
     for section in &object.sections {
         object.check(section)?;
         if level != INCOMING && segment(&section.depot) != owner(&object.path) {
             return Err(damaged(&object.path, "it is in another depot's folder"));
         }
+        if !signers.map_or(Ok(true), |signers| is_signed(&object, section, signers))? {
+            unsigned.push(Problem::Unsigned { name: object.path.to_string(), depot: section.depot.clone() });
+        }
     }
-    Ok(object)
+    Ok((object, unsigned))
 }
 
 fn tally(object: &Object, level: &str, findings: &mut InquiryResult, needed: &mut BTreeSet<Path>) {

@@ -133,7 +133,7 @@ fn add(builder: &mut Builder, releases: &mut Vec<Path>, Upload { depot, sensors,
     let (mut series, mut outlines) = (vec![Vec::new(); sensors.len()], OrderWriter::default());
     let mut rejected = BTreeMap::new();
     for batch in batches.iter().filter(|batch| !batch.is_empty()) {
-        outlines.push(&Outline::of(batch)).ok()?;
+        outlines.push(Outline::of(batch)).ok()?;
         for Reading { sensor, time, value } in readings_in(batch) {
             series.get_mut(usize::from(sensor))?.push(Point { time, value });
         }
@@ -152,6 +152,7 @@ fn add(builder: &mut Builder, releases: &mut Vec<Path>, Upload { depot, sensors,
             order.note_mark(mark);
         }
     }
+    let outlines = outlines.finish().ok()?;
     order.rejected = rejected.into_values().collect();
     let series = series.iter().zip(0..=SensorNo::MAX).filter(|(points, _)| !points.is_empty());
     let series = series.map(|(points, number)| Some((name(number).filter(|_| are_sane(points))?, number, points)));
@@ -170,7 +171,7 @@ fn add(builder: &mut Builder, releases: &mut Vec<Path>, Upload { depot, sensors,
     series.into_iter().for_each(|(name, number, points)| blocks.push(name, number, points));
     let (destroyed, lost) = (piece.destroyed.within(&whole), piece.lost.union(&piece.destroyed).within(&whole));
     let coverage = Some(Coverage { kept: whole.without(&lost), lost, destroyed }).filter(Coverage::is_bounded)?;
-    builder.add(depot, coverage, blocks, (order, outlines.finish()));
+    builder.add(depot, coverage, blocks, (order, outlines));
     Some(())
 }
 

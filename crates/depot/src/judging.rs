@@ -115,7 +115,9 @@ impl<'a, L: Log> Judge<'a, L> {
             Found::Lacks(gap) if self.origin != Origin::Accepted => Some(gap),
             Found::Lacks(_) | Found::Absent => None,
         };
-        let pending = self.depot.pending_value(name, time);
+        let suspicion = (self.origin == Origin::Suspect).then_some(Doubt::Key);
+        let suspect = |_| numbers.iter().find_map(|&no| Some(self.depot.pending.suspect_at(no, time)?.value));
+        let pending = self.depot.pending_value(name, time).or_else(|| suspicion.and_then(suspect));
         let (sensor, doubt) =
             match pending.and_then(|first| conflict(first, value)).map_or_else(|| self.number(incoming, number), Err) {
                 Ok(found) => found,
@@ -126,7 +128,7 @@ impl<'a, L: Log> Judge<'a, L> {
             return Ok(verdict);
         }
         self.draft.lacks = self.draft.lacks.max(lacks);
-        let position = match self.clock_doubt(time).or(doubt).or(lacks.map(|_| Doubt::Hole)) {
+        let position = match suspicion.or(self.clock_doubt(time)).or(doubt).or(lacks.map(|_| Doubt::Hole)) {
             Some(doubt) => Position::Unknown(doubt),
             None => self.position(reading)?,
         };

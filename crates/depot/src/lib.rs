@@ -4,6 +4,7 @@
 //! and the depot recomputes its state there from the log. That is why replay cannot overlap what was already counted.
 
 mod archive;
+mod authorship;
 mod drill_down;
 pub mod fetch;
 mod filling;
@@ -170,6 +171,7 @@ pub struct Depot<L> {
     /// The log is known to owe no record of the note's config.
     has_logged_heard: bool,
     supplier: Supplier,
+    signer: authorship::Signer,
     fetcher: Fetcher,
     archiver: Archiver,
     /// Once a root has welcomed it without the time, how long it holds out for that.
@@ -245,6 +247,7 @@ impl<L: Log> Depot<L> {
             unsaved: Unsaved::Nothing,
             has_logged_heard: false,
             supplier: Supplier::default(),
+            signer: Default::default(),
             fetcher: Fetcher::default(),
             archiver: Archiver::default(),
             awaits_time_until: None,

@@ -117,7 +117,8 @@ impl<L: Log> Depot<L> {
             HubToDepot::WantRecords(wanted) => self.supplier.ask(now.mono, (conn, Purpose::Copy), wanted),
             HubToDepot::WantTotals(rest) => self.supplier.ask_for_totals(now.mono, conn, rest),
             HubToDepot::Fetched { id, answer } => {
-                if let Err(why) = self.fetcher.hear(now.mono, conn, id, answer, &self.log) {
+                let authorship = self.authorship();
+                if let Err(why) = self.fetcher.hear(now.mono, conn, id, answer, (&self.log, &authorship)) {
                     self.close_faulty(now.mono, conn, why);
                 }
             }

@@ -204,7 +204,9 @@ pub(super) fn replayable(log: &dyn Log, fetched: Fetched) -> io::Result<Option<(
         (_, Some(totals)) => Base::from_bytes(&totals.bytes).filter(|base| base.tip.mark == totals.mark),
         _ => holes.is_empty().then(Base::default),
     };
-    let found = match base {
+    // Every record may be signed, and those before the first be left out.
+    let start = base.as_ref().map(|base| own.iter().fold(base.tip.mark, Mark::after));
+    let found = match base.filter(|_| stretches.first().is_none_or(|first| Some(first.parent) == start)) {
         Some(base) => Some((base, own.into_iter().chain(stretches.into_iter().flat_map(|it| it.batches)).collect())),
         None => from_first_break(stretches),
     };

@@ -81,8 +81,9 @@ impl<L: Log> Depot<L> {
         let mut report = report?;
         // Damage that this meets is dealt with when the hub asks for those records.
         report.records = self.supplier.for_report(&self.log, (from, report.cursor), is_first).unwrap_or_default();
-        if report.records.is_none() {
-            self.log.harden();
+        match &mut report.records {
+            Some(records) => self.signer.sign(&*self.notary, self.boot, None, records),
+            None => self.log.harden(),
         }
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
         self.snapshots.keep(&session.evaluator, session.cursor);

@@ -9,6 +9,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use tiertrack_protocol::archival::Supplied;
+use tiertrack_protocol::authorship::sign_totals;
 use tiertrack_protocol::message::{DepotToHub, Wanted};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{BACKLOG_DELAYS_REPORT, CHUNK_EVERY, PIECE_RETRY, PIECE_TAKES, STALE_AFTER};
@@ -161,7 +162,8 @@ impl<L: Log> Depot<L> {
         }
         supplier.measure(conn);
         match supplier.answer(&self.log, purpose, wanted) {
-            Ok(supplied) => {
+            Ok(mut supplied) => {
+                self.signer.sign(&*self.notary, self.boot, Some(purpose), &mut supplied.records);
                 supplier.asked.remove(&(conn, purpose));
                 supplier.passed_over = gaps_of(&self.log);
                 supplier.piece = (supplied.records.to < wanted.to).then_some((mono, supplied.records.to));
@@ -216,11 +218,9 @@ impl<L: Log> Depot<L> {
         let (evaluator, cursor) = self.snapshots.for_a_hub(self.confirmed)?;
         let totals = Some(totals_to_bytes(*cursor, &evaluator.save()));
         let base = Base { totals, ..self.log.base_at(cursor.time).ok().filter(|base| base.tip.mark == cursor.mark())? };
-        (base.tip.mark.count > 0 && !base.tip.is_of_hole()).then(|| Totals {
-            time: base.time,
-            mark: base.tip.mark,
-            bytes: base.to_bytes(),
-        })
+        let totals =
+            || sign_totals(&*self.notary, Totals { time: base.time, mark: base.tip.mark, bytes: base.to_bytes() });
+        (base.tip.mark.count > 0 && !base.tip.is_of_hole()).then(totals)
     }
 }
 

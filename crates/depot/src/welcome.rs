@@ -48,6 +48,7 @@ impl<L: Log> Depot<L> {
         }
         let config = self.with_known_branches(config);
         self.note_edition(welcome.warrant.as_deref());
+        self.signer.unsigned_to = welcome.warrant.as_ref().map_or(self.signer.unsigned_to, |it| it.terms.unsigned_to);
         self.supplier.welcomed(conn);
         self.archiver.welcomed(&welcome);
         let cursor = welcome.cursor;

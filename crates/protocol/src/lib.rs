@@ -11,6 +11,7 @@
 
 pub mod answers;
 pub mod archival;
+pub mod authorship;
 pub mod backlog;
 pub mod boot_ends;
 pub mod calendar;

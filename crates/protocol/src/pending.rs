@@ -65,6 +65,7 @@ pub enum Wait {
     Clock,
     Judging,
     Retired,
+    Suspect,
 }
 
 impl Wait {
@@ -74,6 +75,7 @@ impl Wait {
             Wait::MovedHere => "may have counted at a depot that the sensor has come from",
             Wait::MovedAway => "to be passed on to the sensor's new depot",
             Wait::Retired => "dated after the sensor was retired",
+            Wait::Suspect => "came under a revoked key, or from a depot that the sensor had long left",
             Wait::Clock => "ahead of a clock that has yet to be confirmed",
             Wait::Judging => "about to be judged",
         }

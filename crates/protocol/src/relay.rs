@@ -4,7 +4,7 @@
 //! repeats anything. The depot that asks has the readings on its disk, and asks again until each is dealt with.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, MAX_VALUE, SensorNo, Version};
+use tiertrack_query::{DepotId, MAX_VALUE, SensorNo, Time, Version};
 pub use tiertrack_series::Point;
 use tiertrack_series::{Decoder, Encoder};
 
@@ -43,6 +43,8 @@ pub enum Body {
     /// Asks the root where its list of the depot's excursions differs from the depot's own.
     Compare(ListDigests),
     Listed(Box<ListDifference>),
+    /// What the root makes of a pass. For each name, it has the latest time of a reading that the sender could have taken in good faith.
+    Passed(Parcel, Vec<Time>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,7 +98,7 @@ impl Relayed {
     /// In bytes, roughly.
     pub fn size(&self) -> usize {
         match &self.body {
-            Body::Check(_, parcel) | Body::Pass(parcel) => parcel.size(),
+            Body::Check(_, parcel) | Body::Pass(parcel) | Body::Passed(parcel, _) => parcel.size(),
             Body::Reply(runs) => runs.len(),
             Body::Claim(all) | Body::Claims(all) => all.iter().map(claims::size).sum(),
             Body::WantClaims { after } => after.len(),

@@ -38,6 +38,8 @@ pub struct Terms {
     pub nonce: Option<Nonce>,
     /// The network's time when it was signed, if it was asked for and the roots had one.
     pub wall: Option<Time>,
+    /// Hubs and the archive may have unsigned copies of logs up to this log time, from an earlier release.
+    pub unsigned_to: Option<Time>,
 }
 
 /// Puts configs in order.

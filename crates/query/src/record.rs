@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Facts, Mark, Reading, Resolved, SensorNo, Time, Version};
+use crate::{Facts, Mark, Proof, Reading, Resolved, SensorNo, Time, Version};
 
 /// The most records in one batch.
 pub const MAX_BATCH: usize = 250_000;
@@ -26,19 +26,21 @@ impl Batch {
         Batch { logged_at, boot, readings, others: Vec::new() }
     }
 
+    /// In records. A proof is none.
     pub fn len(&self) -> usize {
-        self.readings.len() + self.others.len()
+        self.readings.len() + self.others.len() - usize::from(self.proof().is_some())
     }
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
 
-    /// The records at these places, as far as there are any.
+    /// The records at these places, as far as there are any. A proof stays with the last record.
     pub fn part(&self, from: usize, to: usize) -> Batch {
         fn within<T: Clone>(all: &[T], from: usize, to: usize) -> Vec<T> {
             all.get(from..to.min(all.len())).unwrap_or_default().to_vec()
         }
+        let to = if from < self.len() && self.len() <= to { usize::MAX } else { to.min(self.len()) };
         let past = |place: usize| place.saturating_sub(self.readings.len());
         Batch {
             readings: within(&self.readings, from, to),
@@ -84,6 +86,8 @@ pub enum Record {
     Void,
     /// These sensors have had another `uploads_every`. It goes with a `Heard`, by which it is found again.
     FormerWaits(Vec<crate::FormerWait>),
+    /// It is never in a depot's log, and adds nothing to a mark. In a copy it may end a batch.
+    Proof(Box<Proof>),
 }
 
 /// Why a reading is pending.
@@ -99,6 +103,8 @@ pub enum Doubt {
     Left,
     /// It is dated after its sensor was retired, and queries since then may have left that out.
     Retired,
+    /// It has only the word of a key that may be a thief's.
+    Key,
 }
 
 /// How much of the catalog a depot has heard of.

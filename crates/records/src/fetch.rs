@@ -7,6 +7,8 @@
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Batch, Mark, Record, Stretch, Time};
 
+use crate::proof::{count_at, join_proofs, part_at};
+
 /// Where a prefix of a log ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct End {
@@ -207,6 +209,11 @@ impl Traced {
         self.len() == 0
     }
 
+    /// It is then smaller, and quicker to check. But each later cut makes it larger.
+    pub fn join_proofs(&mut self) {
+        self.stretches.iter_mut().for_each(|it| it.batches = join_proofs(std::mem::take(&mut it.batches)));
+    }
+
     /// Takes off its last records. What is left answers an ask that carries on from those.
     pub fn split_off(&mut self, mut records: usize) -> Traced {
         let mut stretches = Vec::new();
@@ -227,7 +234,7 @@ impl Traced {
     pub fn split_off_bytes(&mut self, most: usize) -> Traced {
         let mut records = (most * 8).clamp(1, Traced::MOST);
         loop {
-            let (mut left, mut last) = (records, Vec::new());
+            let (mut left, mut last) = (records, Vec::<Batch>::new());
             for batch in self.stretches.iter().flat_map(|stretch| &stretch.batches).rev() {
                 left -= last.push_mut(batch.part(batch.len().saturating_sub(left), batch.len())).len();
                 if left == 0 {
@@ -235,9 +242,20 @@ impl Traced {
                 }
             }
             records -= left;
-            let size = crate::pack(last.iter().rev()).len();
+            last.reverse();
+            let mut last = join_proofs(last);
+            // Fewer records would need the last proof all the same, and a link has the certificate only once.
+            last.last_mut().into_iter().for_each(|newest| newest.set_proof(None));
+            for record in last.iter_mut().flat_map(|batch| batch.others.last_mut()) {
+                if let Record::Proof(proof) = record {
+                    proof.signature.signer = Default::default();
+                }
+            }
+            let size = crate::pack(&last).len();
             if size <= most || records <= 1 {
-                return self.split_off(records);
+                let mut piece = self.split_off(records);
+                piece.join_proofs();
+                return piece;
             }
             records = (records * most / size * 9 / 10).max(1);
         }
@@ -272,7 +290,11 @@ impl Tracer {
 
     /// Takes a stretch that has the record which it needs next.
     pub fn take(&mut self, stretch: Stretch) {
-        let Stretch { parent, after, mut batches } = split_after(stretch, self.at.mark.count).0;
+        let mut stretch = split_after(stretch, self.at.mark.count).0;
+        let [first, last] = [self.filter.after, self.filter.to].map(|time| count_at(&stretch, time));
+        part_at(&mut stretch, last);
+        part_at(&mut stretch, first.max(last.saturating_sub(self.room as u64)));
+        let Stretch { parent, after, mut batches } = stretch;
         let (mut taken, mut start) = (Vec::new(), self.at);
         while let Some(mut batch) = batches.pop_if(|batch| self.room > 0 && batch.logged_at > self.filter.after) {
             let (is_admitted, excess) = (self.filter.admits(&batch), batch.len().saturating_sub(self.room));
@@ -325,7 +347,8 @@ pub fn by_boot(mut start: End, batches: Vec<Batch>) -> Vec<Stretch> {
 }
 
 /// The records whose marks count no more than `count`, and the rest.
-pub fn split_after(stretch: Stretch, count: u64) -> (Stretch, Stretch) {
+pub fn split_after(mut stretch: Stretch, count: u64) -> (Stretch, Stretch) {
+    part_at(&mut stretch, count);
     let (mut head, mut rest) = (Stretch { batches: Vec::new(), ..stretch }, Vec::new());
     let mut left = usize::try_from(count.saturating_sub(head.parent.count)).unwrap_or(usize::MAX);
     for batch in stretch.batches {

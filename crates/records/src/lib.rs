@@ -6,12 +6,14 @@
 
 pub mod fetch;
 mod model;
+pub mod proof;
 
-use tiertrack_query::{Batch, Doubt, MAX_BATCH, Reading, Record, Time};
+use tiertrack_query::{Batch, Doubt, MAX_BATCH, Proof, Reading, Record, Time};
 use tiertrack_range::RangeCoder;
 use tiertrack_range::adaptive::{Integers, Odds};
 
 use self::model::Model;
+use self::proof::ProofCoder;
 
 /// No record is longer in postcard: a list of every other sensor, or an inherited note.
 const LONGEST_RECORD: usize = 1 << 20;
@@ -99,6 +101,7 @@ struct Others {
     has_before: Odds,
     is_as_last: [Odds; 2],
     distances: [Integers; 3],
+    proofs: Option<Box<ProofCoder>>,
 }
 
 impl Others {
@@ -133,8 +136,16 @@ impl Others {
                 return Ok(Record::Pending { reading, doubt });
             }
         }
+        let proof = given.and_then(|it| Proof::ending(std::slice::from_ref(it)));
+        let given = given.filter(|_| proof.is_none());
         let mut bytes = given.map_or(Vec::new(), |it| postcard::to_stdvec(it).expect("records can be serialised"));
         bytes.resize(spend(allowance, self.length.code(coder, bytes.len() as i64), LONGEST_RECORD)?, 0);
+        // No record is empty in postcard, so that length stands for a proof.
+        if bytes.is_empty() {
+            let proof =
+                self.proofs.get_or_insert_default().code(coder, proof.unwrap_or(&Proof::default()), allowance)?;
+            return Ok(Record::Proof(proof.into()));
+        }
         bytes.iter_mut().for_each(|byte| *byte = self.bytes.code(coder, (*byte).into()) as u8);
         let record = postcard::from_bytes(&bytes).map_err(|_| Malformed)?;
         if let Record::Pending { doubt, .. } = record {

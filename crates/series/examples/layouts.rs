@@ -123,8 +123,9 @@ fn main() {
     for depot in DEPOTS {
         let batches = day_of(&depot, &mut Rng::with_seed(1));
         let (log, blocks, mut order) = (pack(&batches), blocks_of(&batches, depot.sensors), OrderWriter::default());
-        batches.iter().for_each(|batch| order.push(&Outline::of(batch)).expect("no batch is too large"));
-        let (order, readings) = (order.finish(), batches.iter().map(Batch::len).sum::<usize>());
+        batches.iter().for_each(|batch| order.push(Outline::of(batch)).expect("no batch is too large"));
+        let (order, readings) =
+            (order.finish().expect("no batch is too large"), batches.iter().map(Batch::len).sum::<usize>());
 
         let read_log = timed(|| {
             let mut reader = Unpacker::new(log.clone());

@@ -3,9 +3,10 @@
 //! Those are in each sensor's own runs, in the same order. So the two together are the whole log, and one sensor can be read without
 //! the others. A gateway mostly sends the same sensors each time, and a batch then costs little more than its log time.
 
-use tiertrack_query::{Batch, MAX_BATCH, Mark, Record, SensorNo, Time};
+use tiertrack_query::{Batch, MAX_BATCH, Mark, Proof, Record, SensorNo, Time};
 use tiertrack_range::adaptive::{Coder, Integers, Odds};
 use tiertrack_records::BatchCoder;
+use tiertrack_records::proof::Joiner;
 
 use crate::Malformed;
 use crate::piece::late_readings;
@@ -37,7 +38,11 @@ impl Outline {
 
     /// The mark of the log that goes on from `parent` with this batch.
     pub fn mark_after(&self, parent: Mark) -> Mark {
-        Mark { count: parent.count.saturating_add((self.sensors.len() + self.others.len()) as u64), boot: self.boot }
+        Mark { count: parent.count.saturating_add(self.records() as u64), boot: self.boot }
+    }
+
+    fn records(&self) -> usize {
+        self.sensors.len() + self.others.len() - usize::from(Proof::ending(&self.others).is_some())
     }
 }
 
@@ -119,23 +124,33 @@ impl Model {
     }
 }
 
-pub struct OrderWriter(Coder, Box<Model>);
+/// It joins the batches' proofs.
+pub struct OrderWriter(Coder, Box<Model>, Joiner<Outline>);
 
 impl Default for OrderWriter {
     fn default() -> OrderWriter {
-        OrderWriter(Coder::writer(), Box::default())
+        OrderWriter(Coder::writer(), Box::default(), Joiner::default())
     }
 }
 
 impl OrderWriter {
-    /// It fails if the batch is larger than a log takes.
-    pub fn push(&mut self, batch: &Outline) -> Result<(), Malformed> {
-        self.1.code(&mut self.0, Some(batch)).map(drop)
+    /// It fails if this batch or an earlier one is larger than a log takes.
+    pub fn push(&mut self, mut batch: Outline) -> Result<(), Malformed> {
+        let (records, others) = (batch.records(), std::mem::take(&mut batch.others));
+        let done = self.2.push(records, batch, others);
+        self.write(done)
     }
 
-    pub fn finish(mut self) -> Vec<u8> {
+    fn write(&mut self, batches: Vec<(Outline, Vec<Record>)>) -> Result<(), Malformed> {
+        let mut batches = batches.into_iter().map(|(batch, others)| Outline { others, ..batch });
+        batches.try_for_each(|batch| self.1.code(&mut self.0, Some(&batch)).map(drop))
+    }
+
+    pub fn finish(mut self) -> Result<Vec<u8>, Malformed> {
+        let rest = self.2.finish();
+        self.write(rest)?;
         self.1.code(&mut self.0, None).expect("only decoding can fail");
-        self.0.finish_in_full()
+        Ok(self.0.finish_in_full())
     }
 }
 

@@ -82,7 +82,9 @@ pub struct HubCopies {
 
 pub fn lines(parent: Mark, batch: &Batch) -> impl Iterator<Item = Line> {
     let records = batch.readings.iter().copied().map(Ok).chain(batch.others.iter().cloned().map(Err));
-    (parent.count + 1..).zip(records).map(|(count, record)| ((batch.boot, count), batch.logged_at, record))
+    (parent.count + 1..)
+        .zip(records.take(batch.len()))
+        .map(|(count, record)| ((batch.boot, count), batch.logged_at, record))
 }
 
 fn counts(parent: Mark, batch: &Batch) -> Ranges {

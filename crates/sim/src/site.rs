@@ -17,7 +17,7 @@ use super::survivors::Holdings;
 
 pub struct Site {
     pub process: Option<Depot<Disk>>,
-    key: PretendKey,
+    pub key: PretendKey,
     /// The disk, while no process has it.
     idle_disk: Disk,
     /// Which of its depot's disks that is, what it holds, and its mark when the judge last read it.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Batch, Mark, Stretch, Time};
-use tiertrack_records::fetch::{End, Totals, own_times};
+use tiertrack_records::fetch::{End, Totals, own_times, split_after};
 
 use crate::disk::FileNo;
 
@@ -82,35 +82,25 @@ pub fn is_sound(stretch: &Stretch) -> bool {
         && stretch.batches.iter().try_fold(stretch.parent.count, add).is_some()
 }
 
-/// The records of a stretch whose marks count more than `after` and at most `to`, in batches, each after the mark and the log
-/// time that it follows. Two copies of one log may have split a large batch in different places, so this may split one too.
-pub fn between(stretch: Stretch, after: u64, to: u64) -> impl Iterator<Item = (Mark, Time, Batch)> {
+/// A stretch's batches, each after the mark and the log time that it follows.
+pub fn placed(stretch: Stretch) -> impl Iterator<Item = (Mark, Time, Batch)> {
     let mut next = (stretch.parent, stretch.after);
-    stretch.batches.into_iter().filter_map(move |batch| {
+    stretch.batches.into_iter().map(move |batch| {
         let own = (next.0.after(&batch), batch.logged_at);
-        let mut before = std::mem::replace(&mut next, own);
-        let [skipped, kept] =
-            [after, to].map(|count| (count.clamp(before.0.count, own.0.count) - before.0.count) as usize);
-        if skipped >= kept {
-            return None;
-        }
-        let batch = if kept - skipped == batch.len() { batch } else { batch.part(skipped, kept) };
-        if skipped > 0 {
-            before = (Mark { count: after, boot: batch.boot }, batch.logged_at);
-        }
-        Some((before.0, before.1, batch))
+        let (parent, after) = std::mem::replace(&mut next, own);
+        (parent, after, batch)
     })
 }
 
 /// The same records, in stretches of no more than `most`.
-pub fn split(stretch: Stretch, most: usize) -> Vec<Stretch> {
-    if stretch.len() <= most {
-        return vec![stretch];
+pub fn split(mut stretch: Stretch, most: usize) -> Vec<Stretch> {
+    let mut pieces = Vec::new();
+    while stretch.len() > most {
+        let count = stretch.parent.count + most as u64;
+        let (piece, rest) = split_after(stretch, count);
+        pieces.push(piece);
+        stretch = rest;
     }
-    let piece = |after: u64| {
-        let mut batches = between(stretch.clone(), after, after.saturating_add(most as u64)).peekable();
-        let &(parent, after, _) = batches.peek()?;
-        Some(Stretch { parent, after, batches: batches.map(|it| it.2).collect() })
-    };
-    (stretch.parent.count..stretch.end().count).step_by(most).filter_map(piece).collect()
+    pieces.push(stretch);
+    pieces
 }

@@ -5,10 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Batch, Mark, Stretch, Time};
-use tiertrack_records::fetch::own_times;
+use tiertrack_records::fetch::{own_times, split_after};
+use tiertrack_records::proof::part_at_time;
 
 use crate::Store;
-use crate::block::{Block, Place, between};
+use crate::block::{Block, Place, placed};
 use crate::index::{Kind, Origins};
 
 /// Asks for the records with `after < logged_at <= to`, in the log that ends at `end`.
@@ -82,7 +83,7 @@ impl Store {
         let (blocks, lacks) = self.trace(query, unreadable);
         let is_over_share = self.over_share.contains(&query.depot);
         let mut trace = Trace { stretches: Vec::new(), lacks, to: query.to, is_over_share };
-        let (mut taken, mut last) = (0, None);
+        let (mut taken, mut last_time, mut last) = (0, None, None);
         let has_times = |(least, most): (Time, Time)| query.own_times.is_none_or(|it| least <= it.1 && it.0 <= most);
         let is_wanted = |batch: &Batch| {
             let has_reading = || own_times(batch).any(|time| has_times((time, time)));
@@ -90,22 +91,27 @@ impl Store {
         };
         let could_match = |(block, _): &(Block, u64)| block.after <= query.to && has_times(block.own_times);
         for (block, count) in blocks.into_iter().filter(|_| query.most > 0).filter(could_match) {
-            let stretch = self.load(&block).map_err(|_| block.place)?;
-            for (parent, after, batch) in between(stretch, 0, count).filter(|it| is_wanted(&it.2)) {
-                let (time, end) = (batch.logged_at, parent.after(&batch));
-                if taken >= query.most && last.is_some_and(|(_, last)| last < time) {
-                    trace.to = time - 1;
-                    trace.lacks.retain(|lack| lack.after < trace.to);
-                    trace.lacks.iter_mut().for_each(|lack| lack.to = lack.to.min(trace.to));
-                    return Ok(trace);
+            let mut stretch = split_after(self.load(&block).map_err(|_| block.place)?, count).0;
+            for batch in stretch.batches.iter().filter(|batch| is_wanted(batch)) {
+                if taken >= query.most && last_time.is_some_and(|last| last < batch.logged_at) {
+                    trace.to = batch.logged_at - 1;
+                    break;
                 }
-                taken += end.count - parent.count;
-                let follows =
-                    last.replace((end, time)).is_some_and(|(last, _)| last == parent && last.boot == end.boot);
+                (taken, last_time) = (taken + batch.len() as u64, Some(batch.logged_at));
+            }
+            let to = trace.to;
+            [query.after, to].into_iter().for_each(|time| part_at_time(&mut stretch, time));
+            for (parent, after, batch) in placed(stretch).filter(|it| it.2.logged_at <= to && is_wanted(&it.2)) {
+                let follows = last.replace(parent.after(&batch)) == Some(parent) && parent.boot == batch.boot;
                 match trace.stretches.last_mut().filter(|_| follows) {
                     Some(stretch) => stretch.batches.push(batch),
                     None => trace.stretches.push(Stretch { parent, after, batches: vec![batch] }),
                 }
+            }
+            if to < query.to {
+                trace.lacks.retain(|lack| lack.after < to);
+                trace.lacks.iter_mut().for_each(|lack| lack.to = lack.to.min(to));
+                break;
             }
         }
         Ok(trace)

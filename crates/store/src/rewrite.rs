@@ -6,11 +6,13 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Bound;
 
-use tiertrack_query::{Mark, Stretch};
+use tiertrack_query::{Batch, Mark, Stretch};
 use tiertrack_records::Packer;
+use tiertrack_records::fetch::split_after;
+use tiertrack_records::proof::join_proofs;
 
 use crate::Store;
-use crate::block::{Block, FULL_BLOCK, Place, between};
+use crate::block::{Block, FULL_BLOCK, Place};
 use crate::disk::{FileNo, is_damage};
 use crate::expiry::Spared;
 use crate::index::{Kind, Shelf};
@@ -67,25 +69,37 @@ impl Rewrite {
             self.draft.push(&mut *store.disk, self.shelf.as_ref().expect("a block has one"), block, &packed)?;
         } else {
             let Some(stretch) = unless_damaged(store.load(&block))? else { return Ok(true) };
-            let mut end = self.waiting.as_ref().map(|waiting| (waiting.parent.count, waiting.end()));
-            for (parent, after, batch) in between(stretch, reached, u64::MAX) {
-                let own = parent.after(&batch);
-                let first =
-                    end.filter(|&(first, end)| end == parent && end.boot == own.boot && end.count - first < FULL_BLOCK);
-                if first.is_none() {
-                    self.flush(store)?;
-                }
-                let empty = Stretch { parent, after, batches: Vec::new() };
-                self.waiting.get_or_insert(empty).batches.push(batch);
-                end = Some((first.map_or(parent.count, |it| it.0), own));
-            }
+            self.add(store, split_after(stretch, reached).1)?;
         }
         self.reached = Some(block.end);
         Ok(true)
     }
 
+    /// Writes each block that this fills.
+    fn add(&mut self, store: &mut Store, stretch: Stretch) -> io::Result<()> {
+        if let Some(waiting) =
+            self.waiting.as_mut().filter(|it| (it.end(), it.boot()) == (stretch.parent, stretch.boot()))
+        {
+            waiting.batches.extend(stretch.batches);
+        } else {
+            self.flush(store)?;
+            self.waiting = Some(stretch);
+        }
+        while let Some(waiting) = self.waiting.take_if(|waiting| waiting.len() as u64 >= FULL_BLOCK) {
+            let fill =
+                |records: u64, batch: &Batch| if records < FULL_BLOCK { records + batch.len() as u64 } else { records };
+            let count = waiting.parent.count + waiting.batches.iter().fold(0, fill);
+            let (full, rest) = split_after(waiting, count);
+            self.waiting = Some(full);
+            self.flush(store)?;
+            self.waiting = Some(rest).filter(|rest| !rest.is_empty());
+        }
+        Ok(())
+    }
+
     fn flush(&mut self, store: &mut Store) -> io::Result<()> {
-        let Some((stretch, shelf)) = self.waiting.take().zip(self.shelf.as_ref()) else { return Ok(()) };
+        let Some((mut stretch, shelf)) = self.waiting.take().zip(self.shelf.as_ref()) else { return Ok(()) };
+        stretch.batches = join_proofs(stretch.batches);
         let mut packer = Packer::default();
         // No depot can log a record that is too long to pack, so it is a thief's.
         if stretch.batches.iter().any(|batch| packer.push(batch).is_err()) {

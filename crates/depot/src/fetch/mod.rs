@@ -13,6 +13,7 @@ mod tries;
 use std::collections::BTreeMap;
 
 use tiertrack_protocol::Conn;
+use tiertrack_protocol::authorship::Authorship;
 use tiertrack_protocol::fetch::Walk;
 pub use tiertrack_protocol::fetch::{Fetched, Hole, Want};
 use tiertrack_protocol::io::Outbox;
@@ -82,7 +83,9 @@ impl Fetcher {
 
     /// `None` until it has finished.
     pub fn take(&mut self, id: FetchId) -> Option<Fetched> {
-        self.done.remove(&id)
+        let mut fetched = self.done.remove(&id)?;
+        tiertrack_records::proof::strip(&mut fetched.stretches);
+        Some(fetched)
     }
 
     /// Whether some fetch has had to wait for a holder that gives errors.
@@ -134,7 +137,14 @@ impl Fetcher {
         self.strays.ask_again(conn);
     }
 
-    pub(super) fn hear(&mut self, mono: Mono, conn: Conn, id: u32, answer: Answer, log: &dyn Log) -> Result<(), Fault> {
+    pub(super) fn hear(
+        &mut self,
+        mono: Mono,
+        conn: Conn,
+        id: u32,
+        mut answer: Answer,
+        (log, authorship): (&dyn Log, &Authorship),
+    ) -> Result<(), Fault> {
         let asked_at = self.awaited.take_if(|awaited| awaited.0 == id).map(|awaited| awaited.1);
         if let Some(ask) = self.strays.asked(conn, id) {
             check_answer(ask, &answer)?;
@@ -148,6 +158,10 @@ impl Fetcher {
             return Ok(());
         };
         check_answer(ask, &answer)?;
+        if !walk.believes(&answer, authorship) {
+            tracing::error!("a hub has a copy that this depot is not known to have signed: see --believe-unsigned-to");
+            answer = Answer::UNSURE;
+        }
         tries.note_answer(&answer);
         let is_piece = !matches!(&answer, Answer::Records(traced) if traced.is_empty());
         if walk.take(answer, Some(log)) {

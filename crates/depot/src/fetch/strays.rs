@@ -125,7 +125,7 @@ impl Fetcher {
     /// Takes one step, and returns whether it did.
     pub(super) fn follow_strays(&mut self, log: &dyn Log) -> bool {
         if let Some(fetch) = self.strays.fetch() {
-            let Some(fetched) = self.take(fetch) else { return false };
+            let Some(fetched) = self.done.remove(&fetch) else { return false };
             let stray = self.strays.current.take().expect("it has a fetch");
             self.strays.current = self.follow(stray, fetched, log);
             return true;

@@ -8,7 +8,7 @@ use tiertrack_protocol::relay::{Body, Outcome, Parcel, Point, Relayed};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{CHECK_TIMEOUT, RELAY_TIMEOUT};
 use tiertrack_protocol::{Conn, Now};
-use tiertrack_query::{Found, Log, Millis, Reading, Time};
+use tiertrack_query::{Doubt, Found, Log, Millis, Reading, Time};
 
 use crate::{Depot, IntakeError, Origin};
 
@@ -58,12 +58,17 @@ impl<L: Log> Depot<L> {
         }
         let outcome = self.check_can_settle().and_then(|()| match &message.body {
             Body::Reply(runs) => self.hear_reply(now, (message.peer, message.id), runs),
-            Body::Note(_) | Body::Claim(_) | Body::WantClaims { .. } | Body::Compare(_) | Body::Listed(_) => Ok(()),
+            Body::Pass(_)
+            | Body::Note(_)
+            | Body::Claim(_)
+            | Body::WantClaims { .. }
+            | Body::Compare(_)
+            | Body::Listed(_) => Ok(()),
             Body::Claims(claims) => {
                 self.heard_claims = Some((message.id, claims.clone()));
                 Ok(())
             }
-            Body::Pass(parcel) => self.take_parcel(now, &message, parcel),
+            Body::Passed(parcel, limits) => self.take_parcel(now, &message, parcel, limits),
             Body::Check(_, parcel) => {
                 let (question, came_at, boot) = (message.clone(), now.mono, self.boot);
                 let check =
@@ -81,7 +86,13 @@ impl<L: Log> Depot<L> {
         }
     }
 
-    fn take_parcel(&mut self, now: Now, message: &Relayed, parcel: &Parcel) -> Result<(), IntakeError> {
+    fn take_parcel(
+        &mut self,
+        now: Now,
+        message: &Relayed,
+        parcel: &Parcel,
+        limits: &[Time],
+    ) -> Result<(), IntakeError> {
         let Some(points) = parcel.unpack().filter(|_| self.answering.unconfirmed.len() < MOST_WAITING) else {
             return Ok(());
         };
@@ -90,16 +101,21 @@ impl<L: Log> Depot<L> {
             |name: &str| self.latest_stay(name).is_some_and(|stay| stay.left.is_none()) && !self.awaits_kept(name);
         let number = |name: &String| self.numbering.all_of_name(name).last().copied().filter(|_| is_here(name));
         let numbers = Vec::from_iter(parcel.names.iter().map(number));
-        let mut readings = Vec::new();
+        let (mut readings, mut suspect) = (Vec::new(), Vec::new());
         for &(name, point @ Point { time, value }) in &points {
             if let Some(sensor) = numbers[name]
                 && !self.has_twin(&parcel.names[name], point)?
             {
-                readings.push(Reading { sensor, time, value });
+                let list = if Some(&time) <= limits.get(name) { &mut readings } else { &mut suspect };
+                list.push(Reading { sensor, time, value });
             }
         }
         // One that is left pending is taken too. If it turns out to have counted elsewhere, nothing here will remember that.
         self.take_acknowledged(now, &readings, Origin::Passed)?;
+        if !self.has_room_for_pending(Doubt::Key, suspect.len()) && !suspect.is_empty() {
+            return Err(IntakeError::TooManyPending);
+        }
+        self.take_acknowledged(now, &suspect, Origin::Suspect)?;
         let outcomes = points.iter().map(|it| if numbers[it.0].is_some() { Outcome::Taken } else { Outcome::Unknown });
         let reply = message.reply(&Vec::from_iter(outcomes));
         let through = self.log.tip().last_logged_at().unwrap_or(-1);

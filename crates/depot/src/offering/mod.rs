@@ -10,7 +10,7 @@ use std::io;
 
 use tiertrack_protocol::Now;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_query::{Batch, Doubt, Log, Millis, Reading, Record, Time, runs_of, sensors_in};
+use tiertrack_query::{Batch, Log, Millis, Reading, Record, Time, runs_of, sensors_in};
 
 use super::hearing::changed_periods;
 use super::standing::Standing;
@@ -134,7 +134,7 @@ impl<L: Log> Depot<L> {
         if let Some((from, _)) = self.strays.passed_over.take_if(|it| it.1 != self.numbering.fingerprint) {
             self.fetcher.rebased(from - 1);
         }
-        let stretches = self.fetcher.take_stranded();
+        let stretches = self.take_stranded();
         self.strays.is_foreign = false;
         self.strays.parted_at = stretches.first().map(|first| first.after.max(0));
         self.strays.add(stretches.into_iter().flat_map(|stretch| stretch.batches).collect());
@@ -191,13 +191,14 @@ impl<L: Log> Depot<L> {
             queue.passed_over.get_or_insert((batch.logged_at, self.numbering.fingerprint));
             return Ok(());
         }
-        let pending = |were_ahead: bool| {
+        let pending = |origin: Origin| {
             batch.others.iter().filter_map(move |record| match *record {
-                Record::Pending { reading, doubt } if (doubt == Doubt::Clock) == were_ahead => Some(reading),
+                Record::Pending { reading, doubt } if Origin::of_pending(doubt) == origin => Some(reading),
                 _ => None,
             })
         };
-        let readings = Vec::from_iter(batch.counted().chain(pending(false)).chain(pending(true)));
+        let doubted = [Origin::Offered, Origin::Ahead, Origin::Suspect].into_iter().flat_map(pending);
+        let readings = Vec::from_iter(batch.counted().chain(doubted));
         let is_stray = !self.standing.is_offering();
         // Another disk's clock must not carry this log into the future.
         let own_time = if is_stray { batch.logged_at.min(self.clock.at(now)) } else { batch.logged_at };
@@ -218,9 +219,11 @@ impl<L: Log> Depot<L> {
         let lost = self.log.tip().facts.lost.iter().filter(|it| it.1 <= self.clock.at(now).max(own_time));
         let logged_at = lost.fold(logged_at, |at, it| if it.0 <= at { at.max(it.1 + 1) } else { at });
         let before = self.log.tip().mark.count;
-        let (credible, ahead) = readings.split_at(readings.len() - pending(true).count());
+        let (own, suspect) = readings.split_at(readings.len() - pending(Origin::Suspect).count());
+        let (credible, ahead) = own.split_at(own.len() - pending(Origin::Ahead).count());
         self.offer(now, Origin::Offered, Some(logged_at), credible)?;
         self.offer(now, Origin::Ahead, Some(logged_at), ahead)?;
+        self.offer(now, Origin::Suspect, Some(logged_at), suspect)?;
         let added = (self.log.tip().mark.count - before) as usize;
         let facts = &self.log.tip().facts;
         // A disk that fits the cursor, and yet never had what its depot went on to report, is an old image.

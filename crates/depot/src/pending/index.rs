@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::{ControlFlow, Range, RangeInclusive};
 
 use tiertrack_query::{Batch, Doubt, Gap, Log, PendingSpans, Record, Resolved, SensorNo, Time};
 
@@ -26,6 +26,8 @@ pub type Position = (SensorNo, Time);
 #[derive(Default)]
 pub struct PendingIndex {
     kept: BTreeSet<Kept>,
+    /// Those that may be a thief's. They wait for an operator, and stand in no other reading's way.
+    suspect: BTreeSet<Kept>,
     /// `None` until it has read a log, and after a failure.
     seen: Option<Seen>,
 }
@@ -54,7 +56,7 @@ impl PendingIndex {
             Some(seen) if seen.spans == *spans && tip.facts.last_at < Some(seen.last_time) => {}
             Some(seen) => self.read(log, seen.last_time..=last_time, seen.records)?,
             None => {
-                self.kept.clear();
+                (self.kept, self.suspect) = Default::default();
                 spans.to_read().into_iter().try_for_each(|(from, to)| self.read(log, from..=to, 0))?;
             }
         }
@@ -77,7 +79,8 @@ impl PendingIndex {
             match *record {
                 Record::Pending { reading, doubt } if may_be_pending => {
                     let (sensor, time, value) = (reading.sensor, reading.time, reading.value);
-                    self.kept.insert(Kept {
+                    let set = if doubt == Doubt::Key { &mut self.suspect } else { &mut self.kept };
+                    set.insert(Kept {
                         sensor,
                         time,
                         kept_at: batch.logged_at,
@@ -86,8 +89,10 @@ impl PendingIndex {
                     });
                 }
                 Record::Resolved(it) => {
-                    let ended = self.within(it.sensor, it.first..=it.last).filter(|kept| kept.kept_at == it.kept_at);
-                    Vec::from_iter(ended).iter().for_each(|kept| _ = self.kept.remove(kept));
+                    for set in [&mut self.kept, &mut self.suspect] {
+                        let range = bounds(it.sensor, it.first..=it.last);
+                        set.extract_if(range, |kept| kept.kept_at == it.kept_at).for_each(drop);
+                    }
                 }
                 _ => {}
             }
@@ -95,7 +100,16 @@ impl PendingIndex {
     }
 
     pub fn has(&self, kept: &Kept) -> bool {
-        self.kept.contains(kept)
+        self.kept.contains(kept) || self.suspect.contains(kept)
+    }
+
+    /// No other list here has these.
+    pub fn suspect(&self) -> &BTreeSet<Kept> {
+        &self.suspect
+    }
+
+    pub fn suspect_at(&self, sensor: SensorNo, time: Time) -> Option<Kept> {
+        self.suspect.range(bounds(sensor, time..=time)).next().copied()
     }
 
     /// Those that have any, in order.
@@ -147,9 +161,11 @@ impl PendingIndex {
     pub fn resolutions(&self, ended: &[Kept]) -> Vec<Resolved> {
         let (mut ended, mut records) = (ended.to_vec(), Vec::new());
         ended.sort_unstable();
-        for own in ended.chunk_by(|a, b| a.sensor == b.sensor) {
+        for (own, set) in
+            ended.chunk_by(|a, b| a.sensor == b.sensor).flat_map(|it| [(it, &self.kept), (it, &self.suspect)])
+        {
             let mut open = BTreeMap::<Time, Resolved>::new();
-            for kept in self.within(own[0].sensor, own[0].time..=own[own.len() - 1].time) {
+            for &kept in set.range(bounds(own[0].sensor, own[0].time..=own[own.len() - 1].time)) {
                 let Kept { sensor, time, kept_at, .. } = kept;
                 if own.binary_search(&kept).is_ok() {
                     let record =
@@ -170,9 +186,13 @@ impl PendingIndex {
         sensor: SensorNo,
         times: RangeInclusive<Time>,
     ) -> impl DoubleEndedIterator<Item = Kept> + use<'_> {
-        let (first, last) = times.into_inner();
-        let from = Kept { sensor, time: first, kept_at: Time::MIN, value: i64::MIN, was_ahead: false };
-        let to = Kept { sensor, time: last, kept_at: Time::MAX, value: i64::MAX, was_ahead: true };
-        self.kept.range(from..to.max(from)).copied()
+        self.kept.range(bounds(sensor, times)).copied()
     }
+}
+
+fn bounds(sensor: SensorNo, times: RangeInclusive<Time>) -> Range<Kept> {
+    let (first, last) = times.into_inner();
+    let from = Kept { sensor, time: first, kept_at: Time::MIN, value: i64::MIN, was_ahead: false };
+    let to = Kept { sensor, time: last, kept_at: Time::MAX, value: i64::MAX, was_ahead: true };
+    from..to.max(from)
 }

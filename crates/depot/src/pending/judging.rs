@@ -3,7 +3,7 @@
 //! What one waits for is worked out afresh each time, and not read from its record: a reading that a hole held back may meet a move next.
 
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Bound, RangeInclusive};
 
 use tiertrack_protocol::Now;
 use tiertrack_protocol::pending::Wait;
@@ -26,6 +26,7 @@ pub struct Judging {
     due_at: Mono,
     /// Some may be left pending again, and must not hold up those behind them.
     next: Position,
+    next_suspect: Option<Kept>,
 }
 
 impl<L: Log> Depot<L> {
@@ -72,7 +73,16 @@ impl<L: Log> Depot<L> {
         let free = self.all_waits(now).filter(|it| matches!(it.1, Wait::Hole | Wait::Judging));
         let free = Vec::from_iter(free.map(|it| (it.0, it.2)));
         let kept = self.pending.take_turn(&free, &mut self.judging.next, AT_ONCE);
-        self.judge_again(now, &kept, Origin::Offered)
+        Ok(self.judge_again(now, &kept, Origin::Offered)? + self.judge_some_suspects(now)?)
+    }
+
+    /// Such a reading needs no operator once a gateway has sent its sensor and time again.
+    fn judge_some_suspects(&mut self, now: Now) -> Result<usize, IntakeError> {
+        let from = self.judging.next_suspect.map_or(Bound::Unbounded, Bound::Included);
+        let mut rest = self.pending.suspect().range((from, Bound::Unbounded)).copied();
+        let kept = Vec::from_iter(rest.by_ref().take(AT_ONCE));
+        self.judging.next_suspect = rest.next();
+        self.judge_again(now, &kept, Origin::Suspect)
     }
 
     /// Rejects some of those that were kept for the clock, and that no clock can now explain. Returns how many.
@@ -128,7 +138,10 @@ impl<L: Log> Depot<L> {
         let readings =
             Vec::from_iter(kept.iter().map(|&Kept { sensor, time, value, .. }| Reading { sensor, time, value }));
         let are_judged = self.take_acknowledged(now, &readings, origin)?;
-        let judged = Vec::from_iter(kept.into_iter().zip(are_judged).filter(|it| it.1).map(|it| it.0));
+        // One that is suspect no more has been kept anew, if it is still in some other doubt.
+        let is_cleared = |kept| origin != Origin::Suspect && self.pending.suspect().contains(&kept);
+        let judged =
+            Vec::from_iter(kept.into_iter().zip(are_judged).filter(|it| it.1 || is_cleared(it.0)).map(|it| it.0));
         Ok(self.resolve(now, &judged)?)
     }
 

@@ -33,6 +33,8 @@ pub enum Origin {
     Ahead,
     /// A depot that its sensor has left.
     Passed,
+    /// The holder of a key that is revoked, or that had no business with its sensor any more.
+    Suspect,
     /// It was pending, and that doubt is over.
     Cleared(Doubt),
     /// It was pending, and an operator vouches for it.
@@ -40,6 +42,15 @@ pub enum Origin {
 }
 
 impl Origin {
+    /// Of a pending reading on a branch or in a stray. Only these doubts cannot be worked out again.
+    pub(crate) fn of_pending(doubt: Doubt) -> Origin {
+        match doubt {
+            Doubt::Clock => Origin::Ahead,
+            Doubt::Key => Origin::Suspect,
+            _ => Origin::Offered,
+        }
+    }
+
     pub fn waives(self, doubt: Doubt) -> bool {
         self == Origin::Cleared(doubt) || self == Origin::Accepted
     }
@@ -50,6 +61,7 @@ pub fn pending_in(log: &dyn Log) -> io::Result<Vec<(Time, Reading)>> {
     let mut index = PendingIndex::default();
     index.follow(log, 0)?;
     let kept = index.sensors().flat_map(|no| index.within(no, Time::MIN..=Time::MAX));
+    let kept = kept.chain(index.suspect().iter().copied());
     let mut all = Vec::from_iter(
         kept.map(|Kept { sensor, time, value, kept_at, .. }| (kept_at, Reading { sensor, time, value })),
     );
@@ -73,9 +85,9 @@ impl<L: Log> Depot<L> {
         self.numbering.all_of_name(name).iter().find_map(|&no| Some(self.pending.within(no, time..=time).next()?.value))
     }
 
-    /// Whether so many `more` may be kept. Sensors with wrong clocks get only half of the room.
+    /// Whether so many `more` may be kept. Sensors with wrong clocks, and thieves, get only half of the room.
     pub fn has_room_for_pending(&self, doubt: Doubt, more: usize) -> bool {
-        let most = if doubt == Doubt::Clock { MOST_PENDING / 2 } else { MOST_PENDING };
+        let most = if matches!(doubt, Doubt::Clock | Doubt::Key) { MOST_PENDING / 2 } else { MOST_PENDING };
         self.log.tip().facts.pending.count() as usize + more <= most
     }
 }

@@ -41,7 +41,10 @@ impl<L: Log> Depot<L> {
         let kept = self.chosen(now, chosen).filter(|it| can_settle(it.0)).map(|it| it.1);
         let kept = Vec::from_iter(kept.take(MOST_SETTLED));
         let settled = match action {
-            PendingAction::Accept => self.judge_again(now, &kept, Origin::Accepted)?,
+            PendingAction::Accept => {
+                let (suspect, rest): (Vec<_>, Vec<_>) = kept.iter().partition(|it| self.pending.suspect().contains(it));
+                self.judge_again(now, &rest, Origin::Accepted)? + self.judge_again(now, &suspect, Origin::Offered)?
+            }
             _ => self.resolve(now, &kept)?,
         };
         let more = self.chosen(now, chosen).any(|it| can_settle(it.0));
@@ -77,9 +80,12 @@ impl<L: Log> Depot<L> {
 
     fn chosen(&self, now: Now, Chosen { sensor, from, to }: Chosen) -> impl Iterator<Item = (Wait, Kept)> {
         let name = sensor.map(|no| self.numbering.in_log(no).map_or("", |no| self.name_of(no)));
-        let waits = self.all_waits(now).filter(move |it| name.is_none_or(|name| name == self.name_of(it.0)));
-        waits.flat_map(move |(no, wait, times)| {
+        let is_named = move |no| name.is_none_or(|name| name == self.name_of(no));
+        let suspect =
+            self.pending.suspect().iter().filter(move |it| is_named(it.sensor) && (from..=to).contains(&it.time));
+        let waiting = self.all_waits(now).filter(move |it| is_named(it.0)).flat_map(move |(no, wait, times)| {
             self.pending.within(no, from.max(*times.start())..=to.min(*times.end())).map(move |kept| (wait, kept))
-        })
+        });
+        waiting.chain(suspect.map(|&kept| (Wait::Suspect, kept)))
     }
 }

@@ -7,8 +7,9 @@ use tiertrack_protocol::Conn;
 use tiertrack_protocol::archival::{Supplied, Times};
 use tiertrack_protocol::message::{HubToDepot, Wanted};
 use tiertrack_protocol::time::Duration;
-use tiertrack_protocol::validate::{Fault, check_extract};
+use tiertrack_protocol::validate::Fault;
 use tiertrack_query::{MAX_BATCH, Mark, Stretch, Time};
+use tiertrack_records::proof::part_at_time;
 use tiertrack_series::{PIECE_RECORDS, Piece, Ranges};
 use tiertrack_store::{Query, RequestId, Trace};
 
@@ -80,7 +81,7 @@ impl Hub {
     }
 
     pub(crate) fn hear_supplied(&mut self, conn: Conn, Supplied { records, is_gone }: Supplied) -> Result<(), Fault> {
-        check_extract(&records)?;
+        self.check_records(conn, &records)?;
         let name = self.links[&conn].name().to_owned();
         let Some(progress) = self.progress(&name).filter(|progress| progress.conns.contains(&conn)) else {
             return Ok(());
@@ -128,7 +129,8 @@ impl Hub {
     }
 
     /// They are an unbroken run of the log, which may go on past these times.
-    fn gather_records(&mut self, name: &str, (after, to): Times, stretches: Vec<Stretch>, is_supplied: bool) {
+    fn gather_records(&mut self, name: &str, (after, to): Times, mut stretches: Vec<Stretch>, is_supplied: bool) {
+        stretches.iter_mut().for_each(|stretch| part_at_time(stretch, to));
         let parent = stretches.first().map(|stretch| stretch.parent);
         let batches =
             Vec::from_iter(stretches.into_iter().flat_map(|it| it.batches).take_while(|it| it.logged_at <= to));

@@ -7,6 +7,7 @@
 //! No answer depends on any of it. A disk that fails or hangs makes no report miss its beat, `copied_to` then trails
 //! unless a watcher has the records, and the root is told why. Nothing here looks at more depots than the event concerns.
 
+mod authorship;
 mod health;
 mod reports;
 mod session;
@@ -60,6 +61,8 @@ pub(crate) struct Copying {
     /// Those that it was not given, and that fail in the next step.
     turned_away: Vec<Purpose>,
     faults: Faults,
+    /// As in [`tiertrack_protocol::authorship::Authorship`], once the roots have said.
+    pub unsigned_to: Option<tiertrack_query::Time>,
 
     /// By the depot's link.
     turns: BTreeMap<Conn, Turn>,

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::message::{DepotReport, DepotToHub, HubToDepot};
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::validate::{Fault, check_extract};
+use tiertrack_protocol::validate::Fault;
 use tiertrack_query::{Extract, Stretch, Time};
 use tiertrack_store::{Request, RequestId, Trace, Write};
 
@@ -59,7 +59,7 @@ impl Hub {
         match message {
             DepotToHub::Report(report) if self.session(conn).is_some() => self.hold(conn, report),
             DepotToHub::Records(records) => {
-                check_extract(&records)?;
+                self.check_records(conn, &records)?;
                 self.hear_depot(conn, DepotToHub::Records(Extract::default()))?;
                 if let Some(part) = self.session(conn).and_then(|session| session.take_answer(&records)) {
                     // Without the start of a boot, a watcher could not trace the log to what it lacks before that.
@@ -117,7 +117,7 @@ impl Hub {
 
     fn hold(&mut self, conn: Conn, mut report: DepotReport) -> Result<(), Fault> {
         let records = report.records.take();
-        records.as_ref().map_or(Ok(()), check_extract)?;
+        records.as_ref().map_or(Ok(()), |records| self.check_records(conn, records))?;
         self.note_tip(conn, report.cursor);
         let needs_totals = self.needs_totals(conn, report.cursor);
         self.session(conn).into_iter().for_each(|session| session.await_totals(needs_totals));

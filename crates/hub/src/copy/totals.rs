@@ -227,6 +227,10 @@ impl Hub {
             it.not_archived_before = self.clock + Duration::from_secs((whole.id.size / MOST_BYTES_A_SECOND).into());
         }
         let totals = whole.into_totals().ok_or("its totals do not match their checksum")?;
+        if !self.authorship(&depot).has_saved(&totals) {
+            self.copy.totals.get_mut(&depot).into_iter().for_each(|it| it.own = Own::Unknown);
+            return Err("it has not signed its totals");
+        }
         self.push_totals(&depot, &totals);
         if let Some(archive) = self.archive.as_mut().filter(|_| is_for_archive) {
             archive.requests.push(ArchiveRequest::Totals { depot: depot.clone(), totals: totals.clone() });

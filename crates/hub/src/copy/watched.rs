@@ -51,6 +51,14 @@ pub(super) struct Watched {
 
 impl Hub {
     pub(super) fn hear_push(&mut self, conn: Conn, hub: String, push: Push) {
+        let forged = match &push {
+            Push::Totals { id, depot, totals } => (!self.authorship(depot).has_saved(totals)).then_some(*id),
+            Push::Records { id, depot, stretches } => (!self.authorship(depot).has_made(stretches)).then_some(*id),
+            Push::Tip { .. } | Push::Supplied(_) => None,
+        };
+        if let Some(id) = forged {
+            return self.out.send(conn, Ack::Kept { id, is_kept: false }.frame());
+        }
         let watched = self.copy.watched.entry(conn).or_default();
         match push {
             Push::Tip { depot, tip } => watched.note_tip(depot, tip, false),

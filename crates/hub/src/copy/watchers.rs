@@ -10,6 +10,7 @@ use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Conn, Cursor};
 use tiertrack_query::{Mark, Stretch, Time};
 use tiertrack_records::fetch::Totals;
+use tiertrack_records::proof::join_proofs;
 use tiertrack_store::{Query, Request, RequestId, Trace};
 
 use super::{Ack, COPY_WAIT, LONGEST_WRITE, Purpose, Want};
@@ -191,7 +192,7 @@ impl Hub {
         for piece in stretches.into_iter().flat_map(|stretch| tiertrack_store::split(stretch, 2 * SUPPLY)) {
             let id = self.copy.next_id();
             let Some(watcher) = self.copy.watchers.get_mut(&conn) else { return };
-            let frame = frame_of(id, depot, vec![piece]);
+            let frame = frame_of(id, depot, vec![Stretch { batches: join_proofs(piece.batches), ..piece }]);
             watcher.note_push(id, self.clock, frame.len());
             self.out.send(conn, frame);
         }

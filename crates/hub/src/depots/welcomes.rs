@@ -57,6 +57,7 @@ impl Hub {
         let staged_through = member.map(|it| it.staged_through).or(link.session.place().map(|it| it.staged_through));
         let staged_through = staged_through.flatten().filter(|&time| time > cursor.time);
         let warrant = member.map(|it| &it.warrant).or(link.session.place().map(|it| &it.warrant)).cloned().flatten();
+        self.copy.unsigned_to = warrant.as_ref().map(|it| it.terms.unsigned_to.unwrap_or(-1)).or(self.copy.unsigned_to);
         let config = link.config.clone().expect("a member and a place each come with a config");
         let (digest, config) = (config.digest, Some(config).filter(|config| has != Some(config.digest)));
         let (session, tuning, restore_id) = (link.session(), self.tuning, self.restore_id);

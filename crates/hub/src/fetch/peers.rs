@@ -91,8 +91,11 @@ impl Hub {
     }
 
     /// The store has answered another hub's ask.
-    pub(crate) fn answer_peer(&mut self, conn: Conn, id: SearchId, answer: Answer) {
+    pub(crate) fn answer_peer(&mut self, conn: Conn, id: SearchId, mut answer: Answer) {
         let Some(peer) = self.fetching.peers.get_mut(&conn) else { return };
+        if let Answer::Records(traced) = &mut answer {
+            traced.join_proofs();
+        }
         peer.in_store.pop_front();
         self.out.send(conn, Between::Answer { id, answer }.frame());
         self.serve_peer(conn);

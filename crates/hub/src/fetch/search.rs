@@ -63,6 +63,8 @@ struct Search {
     awaited: Vec<Holder>,
     due_at: Mono,
     best: Answer,
+    /// One that does not seem to be the depot's own. If there is no other, a depot is given it, and judges for itself.
+    doubtful: Option<Answer>,
 }
 
 impl Search {
@@ -92,7 +94,8 @@ impl Hub {
         let (searches, due_at) = (&mut self.fetching.searches, self.clock);
         searches.last_id += 1;
         let tiers = [Tier::Archive, Tier::Peers, Tier::Store].into_iter().filter(|tier| tiers.contains(tier)).collect();
-        let search = Search { depot, ask, client, tiers, awaited: Vec::new(), due_at, best: Answer::NOTHING };
+        let search =
+            Search { depot, ask, client, tiers, awaited: Vec::new(), due_at, best: Answer::NOTHING, doubtful: None };
         searches.running.insert(searches.last_id, search);
         searches.due.insert((due_at, searches.last_id));
     }
@@ -102,6 +105,9 @@ impl Hub {
     }
 
     pub(crate) fn hear_holder(&mut self, id: SearchId, holder: Holder, answer: Answer) {
+        // What is in its own store was checked as it came.
+        let search = self.fetching.searches.running.get(&id).filter(|_| holder != Holder::Store);
+        let is_doubtful = search.is_some_and(|it| !self.authorship(&it.depot).allows(it.ask, &answer));
         let searches = &mut self.fetching.searches;
         let asked = if holder == Holder::Archive {
             searches.in_archive.remove(&id)
@@ -116,6 +122,7 @@ impl Hub {
             return;
         };
         match check_answer(search.ask, &answer) {
+            Ok(()) if is_doubtful => search.doubtful = Some(answer),
             Ok(()) => search.add(answer),
             Err(why) => tracing::warn!(depot = search.depot, why, "passing over a copy"),
         }
@@ -178,9 +185,12 @@ impl Hub {
         }
     }
 
-    fn end_search(&mut self, Search { depot, client, best, .. }: Search) {
+    fn end_search(&mut self, Search { depot, client, best, doubtful, .. }: Search) {
         match client {
-            Client::Depot(conn, fetch) => self.fetching.depots.note_found(depot, conn, fetch, best),
+            Client::Depot(conn, fetch) => {
+                let answer = doubtful.filter(|_| matches!(best, Answer::Lacking { .. })).unwrap_or(best);
+                self.fetching.depots.note_found(depot, conn, fetch, answer);
+            }
             Client::Walk(id) => self.hear_step(id, best),
             Client::Totals => self.hear_own_totals(&depot, &best),
         }

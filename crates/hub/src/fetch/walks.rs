@@ -142,7 +142,8 @@ impl Hub {
     }
 
     fn end_walk(&mut self, id: WalkId, Errand { depot, walk, purpose }: Errand) {
-        let (reached, fetched) = (walk.reached(), walk.into_fetched());
+        let (reached, mut fetched) = (walk.reached(), walk.into_fetched());
+        tiertrack_records::proof::strip(&mut fetched.stretches);
         match purpose {
             Purpose::Refill(conn, session, _) => self.hear_refilled(conn, session),
             Purpose::Lookup(_, mut batches) => {

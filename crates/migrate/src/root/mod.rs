@@ -34,10 +34,11 @@ pub fn recorded_revocations(snapshot: &[u8]) -> bool {
 }
 
 /// The earlier release went on answering for a while after its last backup, and an upgrade must not take `version` back.
-pub fn state_of_backup(snapshot: &[u8]) -> Result<State, Error> {
+pub fn state_of_backup(snapshot: &[u8], now: Time) -> Result<State, Error> {
     let mut state = state(snapshot)?;
     if release_of(snapshot).is_some() {
         state.skip_unrecorded_versions();
+        state.allow_unsigned_copies(now);
     }
     Ok(state)
 }

@@ -1,5 +1,6 @@
 //! One fetch: how far back it has got, and what it must ask next.
 
+use crate::authorship::Authorship;
 use crate::cursor::END_OF_TIME;
 use crate::timing::RECENT_TOTALS;
 use tiertrack_query::{Log, Stretch, Time};
@@ -137,6 +138,20 @@ impl Walk {
         if let Goal::Base(base) = &mut self.goal {
             base.is_seeking |= !base.has_recent_totals();
         }
+    }
+
+    /// Whether an answer may be taken. If it would complete totals that the depot did not save, it looks for others.
+    pub fn believes(&mut self, answer: &Answer, authorship: &Authorship) -> bool {
+        if let (Answer::Totals(part), Goal::Base(base)) = (answer, &mut self.goal)
+            && let Some(mut whole) = base.totals.as_ref().filter(|_| part.is_last() && !base.is_seeking).cloned()
+            && whole.append(part)
+            && whole.into_totals().is_some_and(|totals| !authorship.has_saved(&totals))
+        {
+            base.reject_totals();
+            return false;
+        }
+        // The ask may have changed since the one that this answers, but its filter's own times never do.
+        authorship.allows(Ask::Records { end: self.at, filter: self.filter }, answer)
     }
 
     /// Takes an answer to [`Walk::ask`] that has been checked against it. Returns whether that is progress.

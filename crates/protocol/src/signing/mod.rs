@@ -5,10 +5,7 @@
 
 mod pretend;
 
-use std::sync::Arc;
-
-use serde::{Deserialize, Serialize};
-pub use tiertrack_query::{Hash, hash_of};
+pub use tiertrack_query::{Hash, Signature, hash_of};
 
 pub use self::pretend::PretendKey;
 
@@ -22,15 +19,6 @@ pub enum Author<'a> {
     /// Any root of this network.
     Root,
     Depot(&'a str),
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Signature {
-    /// Of the signer's certificate. It is for the reader to see that this is not revoked.
-    pub serial: u64,
-    /// That certificate, and then any issuer's, in DER.
-    pub signer: Arc<[u8]>,
-    pub bytes: Arc<[u8]>,
 }
 
 /// A node's own key, and the means to know other nodes' signatures.

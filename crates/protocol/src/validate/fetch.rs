@@ -1,4 +1,4 @@
-//! What is asked of a copy of a depot's log, and what it answers. Nothing here can show that the records are true.
+//! What is asked of a copy of a depot's log, and what it answers. Whether the records are true is for [`crate::authorship`].
 
 use tiertrack_query::Extract;
 use tiertrack_records::fetch::{Answer, Ask, End, Filter, Totals, TotalsPart, Traced};

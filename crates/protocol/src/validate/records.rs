@@ -33,6 +33,11 @@ fn is_one_boot(stretch: &Stretch) -> bool {
         && is_time(stretch.after)
         && stretch.batches.first().is_some_and(|first| stretch.after <= first.logged_at)
         && stretch.batches.iter().all(|batch| !batch.is_empty() && batch.boot == stretch.boot())
+        && stretch
+            .batches
+            .iter()
+            .flat_map(|it| it.others.iter().rev().skip(1))
+            .all(|it| !matches!(it, Record::Proof(_)))
 }
 
 fn has_sane_readings(batch: &Batch) -> bool {

@@ -62,6 +62,9 @@ pub(crate) struct Depot {
     pub lead: Option<tiertrack_protocol::time::ClockOffset>,
     /// While it is retired.
     pub last_values: Option<Shared<LastValues>>,
+    /// When it reported each release of moved sensors.
+    #[serde(default)]
+    pub released_at: std::collections::BTreeMap<tiertrack_query::Version, Time>,
 }
 
 impl Default for Depot {
@@ -72,6 +75,7 @@ impl Default for Depot {
             reported,
             ownership: Ownership::default(),
             via: None,
+            released_at: Default::default(),
             liveness: Liveness::default(),
             losses: LossHistory::default(),
             evicted: false,

@@ -77,6 +77,7 @@ mod staged;
 mod throttled;
 mod timed_rules;
 pub(super) mod timeline;
+mod unsigned;
 mod vetting;
 mod warrants;
 mod work;
@@ -139,6 +140,8 @@ pub struct State {
     /// The leader's time at the last tick.
     ticked_at: Option<Time>,
     restore_id: u64,
+    /// See [`State::allow_unsigned_copies`].
+    unsigned_to: Option<Time>,
     pub(super) horizon: Horizon,
     /// Windows have ended up to here. It never goes back, and gives up a lead from a wrong clock as fast as a depot's log does.
     pub(super) ended_to: Time,

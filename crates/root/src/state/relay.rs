@@ -3,13 +3,16 @@
 //! The root alone knows when an answer would be final. So it delivers a check only once no more readings can count in the stays
 //! that it asks about.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_protocol::message::RootToHub;
 use tiertrack_protocol::relay::{Body, CoveredLog, Parcel, Relayed};
-use tiertrack_query::{DepotId, HubId, SensorNo, Stay};
+use tiertrack_query::{DepotId, HubId, Millis, SensorNo, Stay, Time};
 
 use super::State;
+
+/// A reading may be dated a minute ahead, and a clone or an image that has yet to link goes on taking them.
+const TAKEN_AFTER_RELEASE: Millis = 600_000;
 
 impl State {
     pub(super) fn relay(&mut self, hub: HubId, messages: Vec<(DepotId, Relayed)>) {
@@ -42,6 +45,7 @@ impl State {
             }
             match may_ask.then(|| self.route(&message)).flatten() {
                 Some((next, log)) => {
+                    let message = Relayed { body: self.with_limits(from, message.body), ..message };
                     self.tell(next, RootToHub::relayed(message.peer, Relayed { peer: from, ..message }, log));
                 }
                 None if message.is_reply() => {}
@@ -52,12 +56,22 @@ impl State {
 
     /// A depot may speak only of sensors that it and its peer have both had.
     fn may_ask(&self, hub: HubId, from: DepotId, message: &Relayed) -> bool {
-        let (Body::Check(_, parcel) | Body::Pass(parcel)) = &message.body else { return true };
+        let (Body::Check(_, parcel) | Body::Pass(parcel)) = &message.body else { return message.is_reply() };
         let has_had_all = |depot| {
             let known = BTreeSet::from_iter(self.stays_at(depot, parcel).map(|it| it.0));
             parcel.names.iter().all(|name| known.contains(name))
         };
         self.hub_of(from) == Some(hub) && has_had_all(from) && has_had_all(message.peer)
+    }
+
+    /// Otherwise a depot's key could put any reading into the rows of every depot that it has ever handed a sensor to.
+    fn with_limits(&self, from: DepotId, body: Body) -> Body {
+        let Body::Pass(parcel) = body else { return body };
+        let stays = BTreeMap::from_iter(self.stays_at(from, &parcel));
+        let released_at = |name| self.released_at(from, stays.get(name)?.left.as_ref()?.version);
+        let limits = parcel.names.iter().map(|name| released_at(name).map_or(Time::MAX, |at| at + TAKEN_AFTER_RELEASE));
+        let limits = limits.collect();
+        Body::Passed(parcel, limits)
     }
 
     /// The hub to give it to.

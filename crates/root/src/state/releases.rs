@@ -8,17 +8,26 @@
 
 use tiertrack_protocol::history::Act;
 use tiertrack_protocol::{CoveredRelease, Cursor};
-use tiertrack_query::{Departure, DepotId, Version};
+use tiertrack_query::{Departure, DepotId, Time, Version};
 
 use super::State;
 
 impl State {
     /// Call when a report has raised a depot's [`Cursor::released`]. Hubs are sent the entry before any question that rests on it.
     pub(super) fn record_release(&mut self, depot: DepotId) {
-        let version = self.cursor(depot).released;
+        let Cursor { released: version, time, .. } = self.cursor(depot);
+        let (last, time) = (version.min(self.last_departure(depot)), time.max(self.ticked_at.unwrap_or(0)));
+        self.depots[depot as usize].released_at.entry(last).or_insert(time);
         if self.forgotten_release(depot).is_none() && version <= self.catalog.fleet_version {
             self.enter_release(depot, version);
         }
+    }
+
+    /// A time by which a depot had reported that it had released the stays which this version ended.
+    pub(super) fn released_at(&self, depot: DepotId, version: Version) -> Option<Time> {
+        let recorded = self.depots[depot as usize].released_at.range(version..).next().map(|it| *it.1);
+        // Earlier releases kept no such time.
+        recorded.or(self.unsigned_to).filter(|_| self.cursor(depot).released >= version)
     }
 
     /// Releases all the stays that have ended at a depot, if it is retired and nothing waits for it.

@@ -27,6 +27,7 @@ impl State {
             covered_to: self.cursor(depot).time,
             reach: self.reach(depot),
             nonce,
+            unsigned_to: self.unsigned_to,
             ..Terms::default()
         };
         Some(Warrant { terms, ..Warrant::default() }.into())

@@ -1,10 +1,12 @@
-//! A depot's stolen key plants saved totals at the hubs, with true checksums. The real depot then loses its disk, and is rebuilt from them.
+//! A depot's stolen key plants saved totals at the hubs, with true checksums and signatures. The real depot then loses its disk, and is rebuilt from them.
 
 use std::panic::catch_unwind;
 
 use rayon::prelude::*;
 use tiertrack_mutation::{garble, seed_range};
+use tiertrack_protocol::authorship::sign_totals;
 use tiertrack_protocol::message::DepotToHub;
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_query::Base;
 use tiertrack_records::fetch::{Totals, TotalsPart};
 
@@ -19,7 +21,8 @@ impl Lies for FalseTotals {
         let DepotToHub::Totals(part) = message else { return };
         let Some((totals, mut base)) = part.clone().into_totals().zip(Base::from_bytes(&part.bytes)) else { return };
         base.totals = base.totals.map(|bytes| garble(&bytes, &mut self.0.clone()));
-        *part = TotalsPart::whole(Totals { bytes: base.to_bytes(), ..totals });
+        let stolen = PretendKey::depot(&THIEF_DEPOT.name());
+        *part = TotalsPart::whole(sign_totals(&stolen, Totals { bytes: base.to_bytes(), ..totals }));
     }
 }
 

@@ -19,6 +19,10 @@ mod forger;
 mod invention;
 #[cfg(test)]
 mod lasting_harm;
+#[cfg(test)]
+mod planted;
+#[cfg(test)]
+mod recount;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;

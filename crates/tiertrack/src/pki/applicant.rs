@@ -45,8 +45,7 @@ impl Applicant {
 
     /// Checks that the issued certificate is for this key and depot, and that `shown` is the named hub's.
     pub fn check(&self, issued: &Issued, depot: &str, hub: &str, shown: &[CertificateDer]) -> Result<(), Error> {
-        let mut authorities = RootCertStore::empty();
-        parse_certificates(&issued.authorities)?.into_iter().try_for_each(|it| authorities.add(it))?;
+        let authorities = super::parse_authorities(&issued.authorities)?;
         let (authorities, chain) = (Arc::new(authorities), parse_certificates(&issued.chain)?);
         // This machine's clock may never have been set.
         Expect::node(authorities.clone(), Role::Hub, hub).check_chain(shown, issued.time)?;

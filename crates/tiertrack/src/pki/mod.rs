@@ -21,6 +21,7 @@ pub use authority::Authority;
 use clap::ValueEnum;
 pub use identity::Identity;
 pub use issuer::{DEFAULT_LIFE, Issuer, parse_life};
+pub use notary::Auditor;
 use rustls::RootCertStore;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::{self, PemObject};
@@ -126,9 +127,17 @@ pub(crate) fn public_key(der: &CertificateDer<'_>) -> Option<[u8; 32]> {
     certificate.public_key().subject_public_key.as_ref().try_into().ok()
 }
 
+fn parse_authorities(pem: &str) -> Result<RootCertStore, Error> {
+    authorities_of(parse_certificates(pem)?)
+}
+
 pub(crate) fn read_authorities(path: &Path) -> Result<RootCertStore, Error> {
+    authorities_of(read_certificates(path)?)
+}
+
+fn authorities_of(certificates: Vec<CertificateDer<'static>>) -> Result<RootCertStore, Error> {
     let mut authorities = RootCertStore::empty();
-    for certificate in read_certificates(path)? {
+    for certificate in certificates {
         authorities.add(certificate)?;
     }
     Ok(authorities)

@@ -1,11 +1,14 @@
 //! A node signs with the key of its certificate, so that a hub can pass its words on, or keep them, and cannot make any up.
 
-use ring::signature::{ED25519, UnparsedPublicKey};
-use rustls::SignatureScheme;
-use rustls::pki_types::CertificateDer;
-use tiertrack_protocol::signing::{Author, Hash, Notary, Purpose, Signature};
+use std::sync::Arc;
 
-use super::{Identity, Peer, Role, public_key};
+use ring::signature::{ED25519, UnparsedPublicKey};
+use rustls::pki_types::CertificateDer;
+use rustls::{RootCertStore, SignatureScheme};
+use tiertrack_protocol::signing::{Author, Hash, NoKey, Notary, Purpose, Signature};
+
+use super::verify::Expect;
+use super::{Error, Identity, Peer, Role, parse_authorities, public_key};
 
 /// No message of TLS and no certificate begins like this.
 fn statement(Purpose(purpose): Purpose, hash: &Hash) -> Vec<u8> {
@@ -33,16 +36,51 @@ impl Notary for Identity {
     }
 
     fn has_signed(&self, author: Author, purpose: Purpose, hash: &Hash, signature: &Signature) -> bool {
-        let Some(chain) = chain_in(&signature.signer) else { return false };
-        let is_author = |holder: &Peer| match author {
-            Author::Root => holder.role == Role::Root,
-            Author::Depot(name) => holder.role == Role::Depot && holder.name == name,
-        };
-        let is_signed_by =
-            |key| UnparsedPublicKey::new(&ED25519, key).verify(&statement(purpose, hash), &signature.bytes).is_ok();
-        self.recognise(&chain).is_ok_and(|holder| is_author(&holder) && holder.serial == signature.serial)
-            && public_key(&chain[0]).is_some_and(is_signed_by)
+        has_signed(|chain| self.recognise(chain).ok(), author, (purpose, hash), signature)
     }
+}
+
+/// Knows depots' signatures, and has no key. It is for a command that reads the archive.
+pub struct Auditor(Arc<RootCertStore>);
+
+impl Auditor {
+    pub fn new(authorities: &str) -> Result<Auditor, Error> {
+        Ok(Auditor(parse_authorities(authorities)?.into()))
+    }
+}
+
+impl Notary for Auditor {
+    fn name(&self) -> String {
+        NoKey.name()
+    }
+
+    fn sign(&self, purpose: Purpose, hash: &Hash) -> Signature {
+        NoKey.sign(purpose, hash)
+    }
+
+    fn has_signed(&self, author: Author, purpose: Purpose, hash: &Hash, signature: &Signature) -> bool {
+        let expect = Expect { name: None, ..Expect::node(self.0.clone(), Role::Depot, "") };
+        let recognise =
+            |chain: &[CertificateDer]| expect.check_chain(chain, 0).ok().and(Peer::from_certificate(&chain[0]));
+        has_signed(recognise, author, (purpose, hash), signature)
+    }
+}
+
+fn has_signed(
+    recognise: impl Fn(&[CertificateDer]) -> Option<Peer>,
+    author: Author,
+    (purpose, hash): (Purpose, &Hash),
+    signature: &Signature,
+) -> bool {
+    let Some(chain) = chain_in(&signature.signer) else { return false };
+    let is_author = |holder: &Peer| match author {
+        Author::Root => holder.role == Role::Root,
+        Author::Depot(name) => holder.role == Role::Depot && holder.name == name,
+    };
+    let is_signed_by =
+        |key| UnparsedPublicKey::new(&ED25519, key).verify(&statement(purpose, hash), &signature.bytes).is_ok();
+    recognise(&chain).is_some_and(|holder| is_author(&holder) && holder.serial == signature.serial)
+        && public_key(&chain[0]).is_some_and(is_signed_by)
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ mod common;
 mod alarms;
 mod archive;
 mod archive_commands;
+mod archive_forgeries;
 mod archive_gaps;
 mod archive_identity;
 mod colleagues;

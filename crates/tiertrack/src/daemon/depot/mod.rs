@@ -64,13 +64,17 @@ pub struct Args {
     /// and, unless the disk is full, those that are not yet archived.
     #[arg(long, value_name = "DURATION", default_value = "400d", value_parser = humantime::parse_duration)]
     retention: Duration,
+    /// Believe copies of this depot's log up to this log time, though their signatures cannot be checked. It is for a rebuild from copies
+    /// that were signed under an authority which has since been replaced.
+    #[arg(long, value_name = "TIME", value_parser = crate::utc::parse)]
+    believe_unsigned_to: Option<tiertrack_query::Time>,
     #[command(flatten)]
     mqtt: mqtt::Args,
     #[command(flatten)]
     siren: siren::Args,
 }
 
-pub fn run(Args { node, hubs, retention, mqtt, siren }: Args) -> anyhow::Result<()> {
+pub fn run(Args { node, hubs, retention, believe_unsigned_to, mqtt, siren }: Args) -> anyhow::Result<()> {
     crate::heap::keep_small(4);
     if earlier::run_until_upgraded(&node, &hubs)? == earlier::Outcome::Stopped {
         return Ok(());
@@ -87,7 +91,8 @@ pub fn run(Args { node, hubs, retention, mqtt, siren }: Args) -> anyhow::Result<
     refuse_anothers_folder(&node.data, &node.name)?;
     let log = unreadable::outwait(|| predecessor::outwait(|| tiertrack_migrate::depot::open(&node.data)));
     let depot = log.and_then(|(log, _)| Depot::new(config, log, clock::now()));
-    let depot = depot.map(|depot| depot.with_notary(dialer.identity.clone()));
+    let depot =
+        depot.map(|depot| depot.with_notary(dialer.identity.clone()).believing_unsigned_to(believe_unsigned_to));
     let mut depot = depot.with_context(|| format!("cannot open the log in {}", node.data.display()))?;
     let witness = witness::Witness::consult(&node.tls, &node.data, &mut depot);
     if broker.is_some() {

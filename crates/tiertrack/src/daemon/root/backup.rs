@@ -30,7 +30,7 @@ pub(crate) fn open(backup: &[u8]) -> anyhow::Result<State> {
     let parts = backup.strip_prefix(HEADING).and_then(<[u8]>::split_first_chunk::<32>);
     let (checksum, state) = parts.context("it is not a backup in format 1, the one that this program reads")?;
     ensure!(digest(&SHA256, state).as_ref() == checksum, "it is damaged or incomplete");
-    Ok(tiertrack_migrate::root::state_of_backup(state)?)
+    Ok(tiertrack_migrate::root::state_of_backup(state, crate::clock::now().wall.to_time())?)
 }
 
 #[derive(clap::Args, Debug)]

@@ -4,6 +4,7 @@ pub mod questions;
 pub mod record;
 pub mod report;
 mod shortfalls;
+mod signers;
 mod verify;
 
 use std::collections::BTreeMap;
@@ -19,7 +20,7 @@ use crate::utc::{self, rfc3339};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Read every object, and report any that is damaged or missing. Given a root, also find a missing tail.
+    /// Read every object, and report any that is damaged or missing. Given a root, also find a missing tail, and forged readings.
     Verify(verify::Args),
 }
 

@@ -7,6 +7,7 @@ use anyhow::ensure;
 use tiertrack_archive::{Archive, Problem};
 use tiertrack_query::Time;
 
+use super::signers::SignerArgs;
 use super::{ArchiveArgs, block_on, stretch};
 use crate::cli::operator::ClientArgs;
 use crate::cli::operator::text::spinner;
@@ -17,15 +18,19 @@ pub struct Args {
     #[command(flatten)]
     archive: ArchiveArgs,
     #[command(flatten)]
+    signers: SignerArgs,
+    #[command(flatten)]
     client: ClientArgs,
 }
 
-pub fn run(Args { archive, client }: Args) -> anyhow::Result<()> {
-    let expected = client.connect_if_named()?.map(|root| archived_to(&root)).transpose()?;
+pub fn run(Args { archive, signers, client }: Args) -> anyhow::Result<()> {
+    let root = client.connect_if_named()?;
+    let (expected, signers) = (root.as_ref().map(archived_to).transpose()?, signers.with(root.as_ref())?);
     let waiting = spinner("Reading the archive");
     let nothing = BTreeMap::new();
-    let findings =
-        block_on(async { Ok(Archive::open(&archive.archive)?.verify(expected.as_ref().unwrap_or(&nothing)).await?) })?;
+    let findings = block_on(async {
+        Ok(Archive::open(&archive.archive)?.verify_with(expected.as_ref().unwrap_or(&nothing), signers.clone()).await?)
+    })?;
     drop(waiting);
 
     let mut out = io::stdout().lock();
@@ -37,6 +42,12 @@ pub fn run(Args { archive, client }: Args) -> anyhow::Result<()> {
             }
             Problem::Unmarked(marker) => writeln!(out, "Missing: {marker}. An empty object of that name restores it"),
             Problem::Empty(folder) => writeln!(out, "Missing: every object in {folder}"),
+            Problem::Unsigned { name, depot } => {
+                writeln!(
+                    out,
+                    "Not signed: {name} has records that {depot} did not sign, unless under an earlier authority"
+                )
+            }
             Problem::SetAside(name) => {
                 writeln!(out, "Set aside: {name} has a part that no honest depot sent. Revoke that key, and delete it")
             }
@@ -51,6 +62,9 @@ pub fn run(Args { archive, client }: Args) -> anyhow::Result<()> {
     writeln!(out, "Checked {objects} objects of {bytes} bytes, with {readings} readings of {} depots.", depots.len())?;
     if expected.is_none() {
         eprintln!("The newest objects could be missing without a trace. Give --url or --network to check for that.");
+    }
+    if signers.is_none() {
+        eprintln!("No signature has been checked. Give a root, or --ca, to find readings that a hub has forged.");
     }
     ensure!(findings.problems.is_empty(), "the archive is damaged or incomplete");
     Ok(())
