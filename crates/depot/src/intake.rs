@@ -210,10 +210,11 @@ impl<L: Log> Depot<L> {
         let works = |&&no: &&SensorNo| layout.sensors[usize::from(no)].is_working_in(heard);
         let named = |&Reading { sensor, time, value }: &Reading| {
             let name = layout.sensors.get(usize::from(sensor)).map_or("", |it| &it.name);
-            (
-                Ok(Incoming { sensor: name, time, value }),
-                *self.numbering.all_of_name(name).iter().rfind(works).unwrap_or(&sensor),
-            )
+            let numbers = match origin {
+                Origin::Checked => self.numbering.relabels.stay(&sensor),
+                _ => self.numbering.all_of_name(name),
+            };
+            (Ok(Incoming { sensor: name, time, value }), *numbers.iter().rfind(works).unwrap_or(&sensor))
         };
         let (items, numbers): (Vec<_>, Vec<_>) = readings.iter().map(named).unzip();
         let (draft, receipt) = self.judge_batch(now, origin, (&items, &numbers), false)?;

@@ -145,6 +145,9 @@ impl<'a, L: Log> Judge<'a, L> {
 
     /// The number to log a new reading under, and any doubt that a move casts on it.
     fn number(&self, incoming: Incoming, own: Option<SensorNo>) -> Result<(SensorNo, Option<Doubt>), Verdict> {
+        if let Some(own) = own.filter(|_| self.origin == Origin::Checked) {
+            return Ok((own, None));
+        }
         let numbering = &self.depot.numbering;
         let stay_of = |no: SensorNo| numbering.relabels.stay(&no)[0];
         let has_left = |no| self.depot.has_left(no);
@@ -163,7 +166,8 @@ impl<'a, L: Log> Judge<'a, L> {
                     .ok_or_else(|| rejected(Reason::RetiredSensor, "this sensor is retired"))
             }
             Place::Under(last) => Ok((own.filter(|&own| stay_of(own) == stay_of(last)).unwrap_or(last), None)),
-            Place::Pending(no, doubt) => Ok((no, Some(doubt))),
+            // The log may have yet to hear of the last number.
+            Place::Pending(last, doubt) => Ok((own.unwrap_or(last), Some(doubt))),
             Place::Gone(depot) => {
                 Err(rejected(Reason::RetiredSensor, format!("this sensor has moved to depot {depot}")))
             }

@@ -76,7 +76,6 @@ impl<L: Log> Depot<L> {
 
     fn bring_log_to(&mut self, now: Now, welcome: &Welcome) -> io::Result<Fit> {
         let (cursor, release) = (welcome.cursor, self.missing_release(welcome)?);
-        let released = release.map(|it| Record::Release(it.version));
         if self.standing.is_offering() {
             return Ok(Fit::NotYet);
         }
@@ -95,15 +94,16 @@ impl<L: Log> Depot<L> {
             return Ok(Fit::NotYet);
         }
         let switch = if cursor.is_at_break() {
-            if has_break
-                && self.switch_past_losses(now, cursor.time)?.is_none()
-                && !self.outruns_a_move(cursor, release)?
-            {
-                return self.fit_past_cursor(welcome, release);
+            let is_sound = has_break && self.switch_past_losses(now, cursor.time)?.is_none();
+            match is_sound.then(|| self.switch_for_moves(cursor, release)).transpose()? {
+                Some(None) => return self.fit_past_cursor(welcome, release),
+                Some(Some(switch)) if switch.shared > cursor.time => switch,
+                _ => {
+                    let mut switch = self.switch_to_break(now, cursor)?;
+                    switch.records.extend(release.map(|it| Record::Release(it.version)));
+                    switch
+                }
             }
-            let mut switch = self.switch_to_break(now, cursor)?;
-            switch.records.extend(released);
-            switch
         } else if !has_place {
             return Ok(if matches!(self.rebuild(now, cursor)?, Rebuilding::Impossible) {
                 Fit::Hole
@@ -117,8 +117,8 @@ impl<L: Log> Depot<L> {
             switch
         } else if release.map_or(Ok(false), |release| self.rebuild_to_release(now, cursor, release))? {
             return Ok(Fit::NotYet);
-        } else if self.outruns_a_move(cursor, release)? {
-            Switch { records: Vec::from_iter(released), ..Switch::at(cursor.time) }
+        } else if let Some(switch) = self.switch_for_moves(cursor, release)? {
+            switch
         } else {
             return self.fit_past_cursor(welcome, release);
         };

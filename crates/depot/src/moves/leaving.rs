@@ -1,11 +1,11 @@
 //! The end of a stay at the depot that its sensor has left.
 //!
 //! A depot that hears of a move late may have logged readings that are dated after it. The root has covered none of those. So the
-//! depot rebases at the root's cursor, and intake keeps them as pending this time. A covered log then never holds a reading that does
-//! not count, and nothing that reads a log has to know of moves.
+//! depot rebases just before the first, and intake keeps them as pending this time. A covered log then never holds a reading that does
+//! not count, and nothing that reads a log has to know of moves. All before that stays as it is, since earlier roots may have counted it.
 //!
 //! After a restore, a release that had been covered may be in another disk's log. The depot rebases onto that, as it would have without
-//! the restore. If nobody has it, the depot releases at the cursor, so that all that follows is passed on and checked.
+//! the restore. If nobody has it, the depot releases before their first reading past the cursor, so that all are passed on and checked.
 //! So it does where the root has imposed a release, while the depot was retired and away.
 
 use std::collections::BTreeMap;
@@ -78,10 +78,11 @@ impl<L: Log> Depot<L> {
         let Some(release) = self.named_release(welcome) else { return Ok(false) };
         let place = cursor_of(release, welcome.cursor);
         let is_own = self.log.tip_at(release.time).is_ok_and(|tip| tip.facts.released >= release.version);
-        if is_own || !self.outruns_a_move(place, Some(release))? {
+        if is_own {
             return Ok(false);
         }
-        self.rebase(Switch { records: vec![Record::Release(release.version)], ..Switch::at(release.time) }, place)?;
+        let Some(switch) = self.switch_for_moves(place, Some(release))? else { return Ok(false) };
+        self.rebase(switch, place)?;
         Ok(true)
     }
 
@@ -98,12 +99,19 @@ impl<L: Log> Depot<L> {
         Ok(!matches!(step, Rebuilding::Impossible))
     }
 
-    /// Whether the log goes on from `cursor` with a reading that must not count here, or might yet for lack of a `missing` release.
-    pub(crate) fn outruns_a_move(&self, cursor: Cursor, missing: Option<CoveredRelease>) -> io::Result<bool> {
+    /// The switch that is needed if the log goes on from `cursor` with a reading that must not count here, or might yet for lack of a
+    /// `missing` release. It keeps as much of the line as it can.
+    pub(crate) fn switch_for_moves(&self, cursor: Cursor, missing: Option<CoveredRelease>) -> io::Result<Option<Switch>> {
         let over_by = missing.map_or(0, |it| it.version);
-        if self.log.tip().facts.released < over_by {
-            return Ok(true);
-        }
+        let end = self.log.last_time().unwrap_or(-1).max(cursor.time);
+        let kept_to = self.first_to_outrun_a_move(cursor, over_by)?.map(|time| time - 1);
+        let kept_to = kept_to.or((self.log.tip().facts.released < over_by).then_some(end));
+        let records = Vec::from_iter(missing.map(|it| Record::Release(it.version)));
+        Ok(kept_to.map(|time| Switch { records, ..Switch::at(time) }))
+    }
+
+    /// The first log time after `cursor` with a reading from after its sensor left, or of a stay that had ended by version `over_by`.
+    fn first_to_outrun_a_move(&self, cursor: Cursor, over_by: Version) -> io::Result<Option<Time>> {
         // The latest time that each number's readings may have.
         let (mut limits, numbering) = (BTreeMap::<SensorNo, Time>::new(), &self.numbering);
         let firsts = numbering
@@ -119,22 +127,15 @@ impl<L: Log> Depot<L> {
         }
         let last = |no: SensorNo| self.log.tip().last.get(usize::from(no)).copied().flatten();
         if !limits.iter().any(|(&no, &limit)| last(no).is_some_and(|last| last.time > limit)) {
-            return Ok(false);
+            return Ok(None);
         }
-        let mut outruns = false;
+        let mut first = None;
         self.log.batches(cursor.time, self.log.last_time().unwrap_or(-1), &mut |_, batch| {
-            let late = batch
-                .others
-                .iter()
-                .filter_map(|it| if let Record::Late { reading, .. } = it { Some(reading) } else { None });
-            outruns = batch
-                .readings
-                .iter()
-                .chain(late)
-                .any(|it| limits.get(&it.sensor).is_some_and(|&limit| it.time > limit));
+            let outruns = batch.counted().any(|it| limits.get(&it.sensor).is_some_and(|&limit| it.time > limit));
+            first = outruns.then_some(batch.logged_at);
             if outruns { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
-        Ok(outruns)
+        Ok(first)
     }
 }
 

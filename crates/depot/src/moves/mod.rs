@@ -10,7 +10,7 @@ mod twins;
 
 use tiertrack_protocol::Now;
 use tiertrack_protocol::time::Mono;
-use tiertrack_query::{Doubt, Log, SensorNo, Stay, Time};
+use tiertrack_query::{Doubt, Log, Reading, SensorNo, Stay, Time};
 
 pub(super) use self::answering::Answering;
 pub(super) use self::errands::Errands;
@@ -74,6 +74,14 @@ impl<L: Log> Depot<L> {
     /// Whether a move has ended the stay that this number is of. A retirement in between does not begin another.
     pub(crate) fn has_left(&self, no: SensorNo) -> bool {
         stays_of(&self.numbering, self.name_of(no)).any(|(numbers, stay)| numbers.contains(&no) && stay.left.is_some())
+    }
+
+    /// Whether a reading that another line has logged to count is from before its stay, and so was [`Origin::Checked`] then. Those
+    /// answers hold for good. But once this line has released the stay, a later depot may have been told that it lacks the reading.
+    pub(crate) fn was_checked(&self, Reading { sensor, time, .. }: Reading) -> bool {
+        let is_open = |stay: &Stay| stay.left.as_ref().is_none_or(|left| left.version > self.log.tip().facts.released);
+        stays_of(&self.numbering, self.name_of(sensor))
+            .any(|(numbers, stay)| numbers.contains(&sensor) && Some(time) <= stay.came && is_open(stay))
     }
 
     pub(crate) fn latest_stay(&self, name: &str) -> Option<&Stay> {

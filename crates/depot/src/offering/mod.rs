@@ -198,7 +198,8 @@ impl<L: Log> Depot<L> {
             })
         };
         let doubted = [Origin::Offered, Origin::Ahead, Origin::Suspect].into_iter().flat_map(pending);
-        let readings = Vec::from_iter(batch.counted().chain(doubted));
+        let (checked, others): (Vec<_>, Vec<_>) = batch.counted().partition(|&it| self.was_checked(it));
+        let readings = Vec::from_iter(checked.iter().copied().chain(others).chain(doubted));
         let is_stray = !self.standing.is_offering();
         // Another disk's clock must not carry this log into the future.
         let own_time = if is_stray { batch.logged_at.min(self.clock.at(now)) } else { batch.logged_at };
@@ -221,7 +222,8 @@ impl<L: Log> Depot<L> {
         let before = self.log.tip().mark.count;
         let (own, suspect) = readings.split_at(readings.len() - pending(Origin::Suspect).count());
         let (credible, ahead) = own.split_at(own.len() - pending(Origin::Ahead).count());
-        self.offer(now, Origin::Offered, Some(logged_at), credible)?;
+        self.offer(now, Origin::Checked, Some(logged_at), &checked)?;
+        self.offer(now, Origin::Offered, Some(logged_at), &credible[checked.len()..])?;
         self.offer(now, Origin::Ahead, Some(logged_at), ahead)?;
         self.offer(now, Origin::Suspect, Some(logged_at), suspect)?;
         let added = (self.log.tip().mark.count - before) as usize;

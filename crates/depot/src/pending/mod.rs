@@ -31,6 +31,8 @@ pub enum Origin {
     Offered,
     /// The same, but it had kept it for being ahead of its clock.
     Ahead,
+    /// The same, but it is from before its sensor came here, and the earlier depots have answered for it.
+    Checked,
     /// A depot that its sensor has left.
     Passed,
     /// The holder of a key that is revoked, or that had no business with its sensor any more.

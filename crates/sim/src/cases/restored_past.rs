@@ -67,8 +67,7 @@ fn an_outages_readings_keep_their_labels(has_old_reading: bool) {
 }
 
 #[test]
-#[should_panic(expected = "they have later labels")]
-fn known_issue_a_restore_relabels_what_a_cut_off_depot_logged() {
+fn a_restore_relabels_nothing_that_a_cut_off_depot_logged() {
     an_outages_readings_keep_their_labels(true);
 }
 
@@ -85,9 +84,26 @@ fn a_moved_loggers_memory_keeps_its_labels(is_van_moved: bool) {
 }
 
 #[test]
-#[should_panic(expected = "they have later labels")]
-fn known_issue_a_restore_relabels_what_a_moved_logger_uploaded() {
+fn a_restore_relabels_nothing_that_a_moved_logger_uploaded() {
     a_moved_loggers_memory_keeps_its_labels(true);
+}
+
+/// Restored roots know nothing of the break, so all that follows it has to be logged again.
+#[test]
+fn a_moved_loggers_memory_keeps_its_labels_though_a_restore_undoes_a_break() {
+    let mut world = backed_up();
+    read(&mut world, 0, COLD, 3000);
+    fixtures::wipe(&mut world, 1, true);
+    play(&mut world, &[(fixtures::START, 60_000)]);
+    assert!(source(&mut world).broke_at.is_some());
+    move_truck(&mut world, (0, 1), 20_000);
+    let (memory, earlier) = (dump(&world), counts(&mut world));
+    loans::send(&mut world, 1, &memory);
+    play(&mut world, &[(MEND, 30_000), (Action::Relabel { depot: 1, sensor: 3 }, 20_000)]);
+    let before = counts(&mut world).into_iter().find(|it| !earlier.contains(it)).unwrap();
+    play(&mut world, &[(RestoreRoots, 120_000)]);
+    let after = counts(&mut world);
+    assert!(after.contains(&before), "they have later labels: {before} is not in {after:?}");
 }
 
 fn a_row_has_the_reopened_depot_that_it_covers(is_added_while_closed: bool) {
