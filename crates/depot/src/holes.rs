@@ -38,6 +38,8 @@ pub(super) struct Holes {
     unsupplied: BTreeMap<Mark, Mono>,
     /// Those of them that were supplied, and that the disk did not take. They are no reason for a break.
     unwritten: BTreeSet<Mark>,
+    /// Those whose last fetch waits, or has waited, for every hub. A session ends that.
+    insisted: BTreeSet<Mark>,
     /// When intake was first refused for the fetches that are running.
     refusing_since: Option<Mono>,
     /// The last that a late reading was logged beside. Its run may reach into that, so reports wait while it is fetched.
@@ -65,6 +67,11 @@ impl Holes {
         self.unsupplied.contains_key(&end)
     }
 
+    /// Whether every hub has said that it lacks the log that ends there, or has been excused.
+    pub fn is_certain(&self, end: Mark) -> bool {
+        self.has(end) && self.insisted.contains(&end)
+    }
+
     pub fn add(&mut self, mono: Mono, end: Mark) {
         self.unsupplied.insert(end, mono + TRY_AGAIN_AFTER);
         self.unwritten.remove(&end);
@@ -79,10 +86,25 @@ impl<L: Log> Depot<L> {
     /// Has a gap fetched, unless it is a hole. Returns whether there is reason to wait.
     pub(super) fn fetch_gap(&mut self, gap: Gap) -> bool {
         let want = Want::Gap { end: gap.end, time: gap.to };
-        if !self.holes.has(gap.end) {
-            self.holes.fetching.entry(gap.end).or_insert_with(|| self.fetcher.start(want));
+        if !self.holes.has(gap.end) && !self.holes.fetching.contains_key(&gap.end) {
+            self.holes.insisted.remove(&gap.end);
+            self.holes.fetching.insert(gap.end, self.fetcher.start(want));
         }
         self.holes.fetching.contains_key(&gap.end)
+    }
+
+    /// The same for a gap that has counted and is about to be given up for good. It is no hole while any hub may hold it.
+    pub(super) fn fetch_vital_gap(&mut self, gap: Gap) -> bool {
+        if !self.holes.is_certain(gap.end) && !self.holes.is_unwritten(gap.end) {
+            self.holes.unsupplied.entry(gap.end).and_modify(|again_at| *again_at = Mono::LONG_AGO);
+        }
+        self.fetch_gap(gap);
+        self.holes.fetching.get(&gap.end).copied().inspect(|&fetch| self.insist_on(gap.end, fetch)).is_some()
+    }
+
+    pub(super) fn insist_on(&mut self, end: Mark, fetch: FetchId) {
+        self.holes.insisted.insert(end);
+        self.fetcher.insist(fetch);
     }
 
     /// Has the gaps with `from <= logged_at <= to` fetched for a reader, unless they have expired. Returns whether there is reason to wait.
@@ -107,6 +129,9 @@ impl<L: Log> Depot<L> {
 
     /// Fills the gaps that have come, and asks for those that are due.
     pub(super) fn tend_gaps(&mut self, now: Now) {
+        if self.session.is_some() {
+            self.holes.insisted.clear();
+        }
         // A welcome that waited for every new try might never be answered.
         if self.held_welcome.is_none() {
             let has_news = self.fetcher.take_news();

@@ -118,10 +118,13 @@ impl<L: Log> Depot<L> {
             HubToDepot::WantTotals(rest) => self.supplier.ask_for_totals(now.mono, conn, rest),
             HubToDepot::Fetched { id, answer } => {
                 let authorship = self.authorship();
-                if let Err(why) = self.fetcher.hear(now.mono, conn, id, answer, (&self.log, &authorship)) {
+                let hub = self.parents.hub_at(conn).expect("only an open link is heard");
+                if let Err(why) = self.fetcher.hear(now.mono, (conn, hub), id, answer, (&self.log, &authorship)) {
                     self.close_faulty(now.mono, conn, why);
                 }
             }
+            HubToDepot::Excused(hubs) if self.parents.active() == Some(conn) => self.fetcher.excuse(hubs),
+            HubToDepot::Excused(_) => {}
             HubToDepot::MoreCopies => self.fetcher.more_in_reach(conn),
             HubToDepot::WantForArchive(wanted) => self.supplier.ask(now.mono, (conn, Purpose::Archive), wanted),
             HubToDepot::Archived(archived) => self.hear_archived(conn, archived),

@@ -59,7 +59,7 @@ impl<L: Log> Depot<L> {
             Fit::Hole => {}
             Fit::Fits => match self.open_session(now, held) {
                 Err(error) if is_gone(&error) => {
-                    if gap_in(&error, &self.log).is_some_and(|gap| self.may_get_back(gap)) {
+                    if gap_in(&error, &self.log).is_some_and(|gap| self.may_get_back(gap, held.welcome.cursor)) {
                         return Ok(false);
                     }
                 }
@@ -84,7 +84,7 @@ impl<L: Log> Depot<L> {
         let is_inside = |gap: &Gap| gap.after < cursor.time && cursor.is_at_break();
         // Copies are made in order, so only the first gap is waited for. Whatever is held past a hole comes back as a stray.
         let ahead = self.log.gaps().into_iter().find(|gap| gap.to > cursor.time && !is_inside(gap));
-        if ahead.is_some_and(|gap| self.may_get_back(gap)) {
+        if ahead.is_some_and(|gap| self.may_get_back(gap, cursor)) {
             return Ok(Fit::NotYet);
         }
         let has_place = self.has_place(cursor)?;
@@ -131,8 +131,10 @@ impl<L: Log> Depot<L> {
     }
 
     /// Has it fetched if need be. A full disk is waited out, since a break or a loss cannot be undone.
-    fn may_get_back(&mut self, gap: Gap) -> bool {
-        self.fetch_gap(gap) || self.holes.is_unwritten(gap.end)
+    fn may_get_back(&mut self, gap: Gap, cursor: Cursor) -> bool {
+        let may_have_counted = gap.after < cursor.time || cursor.is_restored;
+        let is_coming = if may_have_counted { self.fetch_vital_gap(gap) } else { self.fetch_gap(gap) };
+        is_coming || self.holes.is_unwritten(gap.end)
     }
 
     /// Whether the cursor is known to be a place in this log.

@@ -232,7 +232,7 @@ impl Parents {
                 false
             }
             DepotToHub::LoggedTo(_) | DepotToHub::Legend(_) | DepotToHub::Records(_) => false,
-            DepotToHub::Fetch(_) | DepotToHub::Totals(_) | DepotToHub::MoreRecords => false,
+            DepotToHub::Fetch(_) | DepotToHub::Totals(_) | DepotToHub::MoreRecords | DepotToHub::Awaiting(_) => false,
             DepotToHub::Tell { .. }
             | DepotToHub::Rejections { .. }
             | DepotToHub::ForArchive(_)

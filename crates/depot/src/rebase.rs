@@ -61,10 +61,11 @@ impl<L: Log> Depot<L> {
         let leads_there = |it: &Rebuild| it.mark.boot == mark.boot && it.mark.count <= mark.count && it.time <= time;
         let (fetch, mark, time) = match &self.standing {
             Standing::Fetching(running) if leads_there(running) => (running.fetch, running.mark, running.time),
-            _ if self.holes.has(mark) => return Ok(Rebuilding::Impossible),
+            _ if self.holes.is_certain(mark) => return Ok(Rebuilding::Impossible),
             _ => {
                 tracing::warn!(covered_to = time, "the root's cursor is not in this log, so the log is being fetched");
                 let fetch = self.fetcher.start(Want::Rebuild { end: mark, time });
+                self.insist_on(mark, fetch);
                 self.enter(Standing::Fetching(Rebuild { fetch, mark, time }));
                 return Ok(Rebuilding::Fetching);
             }

@@ -15,6 +15,7 @@ use tiertrack_records::fetch::End;
 use super::Depot;
 use super::fetch::{FetchId, Fetched, Want};
 use super::rebase::{Switch, replayable};
+use super::standing::Standing;
 
 /// Each takes a fetch while the depot is stale, and any hub can invent them.
 const MOST_ENDS_TRIED: usize = 4;
@@ -24,6 +25,8 @@ const MOST_PARTS: usize = 16;
 pub(super) struct Search {
     /// The roots' restore id, and the time of their cursor.
     of: (u64, Time),
+    /// It waits for hubs that are out of reach. Only a process that was itself reporting knows that its disk is no old image.
+    insists: bool,
     fetch: Option<FetchId>,
     /// Those that are still to be tried, the next last. `None` until hubs have named them.
     ends: Option<Vec<Candidate>>,
@@ -60,10 +63,15 @@ impl<L: Log> Depot<L> {
         if !cursor.is_restored {
             return Ok(false);
         }
+        let insists = !matches!(self.standing, Standing::Fits);
+        if self.sequel.is_none() && self.log.last_time().is_none() {
+            self.fetcher.note_other_disk();
+        }
         // After a failure it is begun again.
         let mut search = self.sequel.take().unwrap_or_else(|| Search {
+            insists,
             of: (self.restore_id(), cursor.time),
-            fetch: Some(self.fetcher.seek_ends(cursor.time)),
+            fetch: Some(self.fetcher.seek_ends(cursor.time, insists)),
             ends: None,
             tried: 0,
             parts: 0,
@@ -85,7 +93,7 @@ impl<L: Log> Depot<L> {
 
     fn search(&mut self, now: Now, cursor: Cursor, search: &mut Search) -> io::Result<bool> {
         if search.ends.is_none() {
-            let Some(mut ends) = self.fetcher.take_ends(now.mono, &self.parents.open()) else {
+            let Some(mut ends) = self.fetcher.take_ends(now.mono, &self.parents) else {
                 return Ok(true);
             };
             ends.retain(|end| end.time > cursor.time);
@@ -103,6 +111,9 @@ impl<L: Log> Depot<L> {
             }
             let want = Want::Sequel { end: end.mark, time: end.time, after: cursor.time };
             let fetch = *search.fetch.get_or_insert_with(|| self.fetcher.start_within_reach(want));
+            if search.insists {
+                self.fetcher.insist(fetch);
+            }
             let Some(fetched) = self.fetcher.take(fetch) else { return Ok(true) };
             search.fetch = None;
             ends.pop();

@@ -349,6 +349,7 @@ impl Hub {
         self.send_held();
         self.send_leads();
         let warrants_at = self.ask_for_warrants();
+        self.send_awaiting();
         let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
         self.take_back_past_moves();
         self.stage_backlog();
@@ -414,6 +415,7 @@ impl Hub {
             RootToHub::Call(names) => self.call(&names),
             RootToHub::CheckLinks(depots, home) => self.check_links(&depots, &home),
             RootToHub::Withdrawn(_) => {}
+            RootToHub::Excused(excused) => self.hear_excused(excused),
             RootToHub::Stranded(depots) => self.strand(&depots),
             RootToHub::Readdressed(depots, home) => self.readdress(&depots, &home),
             RootToHub::Signposts(signposts) => {

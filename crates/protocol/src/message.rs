@@ -114,6 +114,8 @@ pub enum DepotToHub {
     WantWarrant(Nonce),
     /// Follows a welcome, if the depot's log may be ahead of the roots' time.
     Lead(Lead),
+    /// Repeated while it holds a welcome for them. Answered with [`HubToDepot::Excused`], if the root excuses any.
+    Awaiting(crate::fetch::Awaited),
 }
 
 /// Asks for part of what is held under the depot's own name.
@@ -231,6 +233,8 @@ pub enum HubToDepot {
     Relayed(Relayed, Option<Signature>),
     /// Answers [`DepotToHub::WantWarrant`]. A heartbeat follows.
     Warrant(Arc<Warrant>),
+    /// As in [`RootToHub::Excused`].
+    Excused(Vec<String>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -384,8 +388,6 @@ pub enum HubToRoot {
     LoggedTo(DepotId, Time),
     /// Each after the depot that it is from.
     Relayed(Vec<(DepotId, Relayed)>),
-    /// This depot keeps asking for its log, and the archive or a hub's disk keeps failing to look for it.
-    Unsure(String),
     /// For the depots with these names. Answered with [`RootToHub::Warrants`].
     WantWarrants(BTreeMap<String, Nonce>),
     /// Of the depot with this name. It comes before any cursor that needs it.
@@ -394,6 +396,8 @@ pub enum HubToRoot {
     OfferArchiveAt(u64, String),
     /// The archive has readings and no fleet, as when it has been started again.
     ArchiveLacksFleet,
+    /// As in [`DepotToHub::Awaiting`], each after its depot.
+    Awaiting(Vec<(String, crate::fetch::Awaited)>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -590,6 +594,8 @@ pub enum RootToHub {
     Drain(Box<Drain>),
     /// The root does not hear this hub, and knows of no other for these members. They must look for one.
     Stranded(Vec<DepotId>),
+    /// Each of these depots may do without what those hubs hold of its log, until it next reports.
+    Excused(Vec<(String, Vec<String>)>),
     /// These depots need no place at this hub after all. It is too late for any that have been welcomed.
     Withdrawn(std::collections::BTreeSet<String>),
     /// Follows a sync: the home of these members, whose address has changed at some time. The hub may have missed that.

@@ -261,8 +261,8 @@ pub const FETCH_ELSEWHERE: Duration = secs(2);
 /// A depot does without what nobody has supplied while it has had a link for this long. A hub restarts and is dialled again in about
 /// 6 s, and a depot must be current within 30.
 pub const HOLE_AFTER: Duration = secs(12);
-/// A hub tells the root of a depot that has waited this long for a holder that fails, and then as often again.
-pub const UNSURE_EVERY: Duration = secs(20);
+/// A depot tells the root this often of the hubs that it waits for. The alarm comes with the second time.
+pub const AWAITING_EVERY: Duration = secs(10);
 /// Hubs get totals each hour, so a search for the newest ends at any that are no older than this.
 pub const RECENT_TOTALS: Duration = secs(2 * 3600);
 /// How long a piece of a backlog waits for others to be stored with. The next one cannot come until it has been.

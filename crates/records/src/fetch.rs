@@ -164,6 +164,8 @@ pub enum Answer {
         /// Some holder failed to look, and may have it all the same.
         is_unsure: bool,
     },
+    /// As [`Answer::Ends`], but some holder failed to look, and may have more.
+    SomeEnds(Vec<End>),
 }
 
 impl Answer {
@@ -172,11 +174,16 @@ impl Answer {
     /// The most ends in one. The newest are kept.
     pub const MOST_ENDS: usize = 64;
 
-    pub fn unsure_if(mut self, has_failed: bool) -> Answer {
-        if let Answer::Lacking { is_unsure, .. } = &mut self {
-            *is_unsure |= has_failed;
+    pub fn unsure_if(self, has_failed: bool) -> Answer {
+        match self {
+            Answer::Lacking { earlier, .. } if has_failed => Answer::Lacking { earlier, is_unsure: true },
+            Answer::Ends(ends) if has_failed => Answer::SomeEnds(ends),
+            answer => answer,
         }
-        self
+    }
+
+    pub fn is_unsure(&self) -> bool {
+        matches!(self, Answer::Lacking { is_unsure: true, .. } | Answer::SomeEnds(_))
     }
 
     pub fn ends(mut ends: Vec<End>) -> Answer {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use tiertrack_protocol::Cursor;
+use tiertrack_protocol::fetch::Awaited;
 use tiertrack_query::{Log, Mark, Millis, Time};
 use tiertrack_records::fetch::Ask;
 
@@ -142,6 +143,23 @@ impl World {
         {
             let events = &mut self.oracle.truths[depot].events;
             (events.unreadable_to, events.filled_at) = (to.max(unreadable_to), None);
+        }
+        Ok(())
+    }
+
+    /// "A node that lacks a fact which another node may hold waits for that node." That excuses a depot only while the plan does hide one of
+    /// the hubs that it names, or that hub's disk or the archive, and only if the roots were restored or some of its log is out of reach.
+    pub fn note_awaiting(&mut self, node: Node, awaited: &Awaited) -> Result<()> {
+        let depot = node.depot().expect("only a depot waits");
+        let is_hidden = |hub: usize| !self.is_clear(node, hub, self.now) || self.now < self.store.down_until;
+        let is_named = |hub: &usize| awaited.hubs.contains(&Node::Hub(*hub).to_string());
+        let has_cause = (0..self.relays.len())
+            .filter(is_named)
+            .any(|hub| self.oracle.roster.hubs[hub] && (is_hidden(hub) || self.now < self.relays[hub].disk.faulty_until));
+        let events = &self.oracle.truths[depot].events;
+        let written = events.written.all().map(|(mark, line)| (line.logged_at, mark));
+        if has_cause && self.is_judged() && (events.roots_were_restored || self.lacks_a_holder((node, depot), written, 0)?) {
+            self.progress.interrupt(self.now, |other| other == depot);
         }
         Ok(())
     }

@@ -500,6 +500,7 @@ impl World {
                         DepotToHub::Report(report) => self.note_report(node, depot, &report)?,
                         DepotToHub::ForArchive(it) => self.store.supplied += it.records.len() as u64,
                         DepotToHub::Fetch(fetch) => self.note_fetch(node, fetch.ask)?,
+                        DepotToHub::Awaiting(awaited) => self.note_awaiting(node, &awaited)?,
                         DepotToHub::Lost { .. } => self.note_giving_up(node)?,
                         _ => {}
                     }

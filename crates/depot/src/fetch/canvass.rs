@@ -15,7 +15,7 @@ const WAITS: (Duration, Duration) = (Duration::from_secs(30), Duration::from_sec
 
 pub(super) struct Canvass {
     /// How far down its list of hubs it goes.
-    reach: usize,
+    pub reach: usize,
     answered: BTreeSet<String>,
     /// `None` until the log fits.
     due_at: Option<Mono>,
@@ -35,9 +35,7 @@ impl Canvass {
     }
 
     pub fn note_answer(&mut self, hub: &str) {
-        if !self.answered.contains(hub) {
-            self.answered.insert(hub.to_owned());
-        }
+        self.answered.insert(hub.to_owned());
     }
 
     /// Call while the log fits. Returns when to call again.

@@ -1,20 +1,22 @@
 //! Fetching the log back from the copies that hubs and the archive hold.
 //!
 //! Any hub answers a depot about its own log, on any link and with no session. A [`Walk`] knows what one fetch must ask next, and
-//! `tries` whom to ask, and when nobody in reach has it. `strays` looks for what those copies hold off the log.
+//! `tries` whom to ask, and when nobody in reach has it. `holders` waits for hubs that are not in reach.
+//! `strays` looks for what those copies hold off the log.
 //!
 //! One ask is out at a time, and its answer takes the link about half a second. So a slow link is never so full that it seems dead. Only
 //! once a hub has searched in vain are the others asked together: they probably lack it too, and their answers are of the least size.
 
 mod canvass;
+mod holders;
 mod strays;
 mod tries;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::authorship::Authorship;
-use tiertrack_protocol::fetch::Walk;
+use tiertrack_protocol::fetch::{Awaited, Walk};
 pub use tiertrack_protocol::fetch::{Fetched, Hole, Want};
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{DepotToHub, Fetch};
@@ -26,10 +28,11 @@ pub use tiertrack_records::fetch::Totals;
 use tiertrack_records::fetch::{Answer, End};
 
 use self::canvass::Canvass;
+use self::holders::Holders;
 use self::strays::Strays;
 use self::tries::Tries;
 use super::pace::Pace;
-use super::parents::Parents;
+use super::parents::{NEAREST, Parents};
 
 /// A depot that can report dials other hubs for what it lacks no more often. Those handshakes come to about 25 kB.
 const LOOK_FURTHER_EVERY: Duration = Duration::from_secs(3600);
@@ -47,6 +50,11 @@ pub struct Fetcher {
     canvass: Canvass,
     /// Ends are wanted, though the log does not fit yet.
     for_ends: Option<FetchId>,
+    /// So many of the first hubs must name theirs.
+    ends_reach: usize,
+    holders: Holders,
+    /// The root has been told of a wait, since there was last nothing to ask for.
+    has_told_of_wait: bool,
     /// The latest ask and when it left, until it is answered.
     awaited: Option<(u32, Mono)>,
     next_at: Mono,
@@ -88,21 +96,37 @@ impl Fetcher {
         Some(fetched)
     }
 
-    /// Whether some fetch has had to wait for a holder that gives errors.
-    pub(super) fn awaits_a_holder(&self) -> bool {
-        self.running.values().any(|(_, tries)| tries.awaits_a_holder)
+    /// Has a fetch wait for every hub, for as long as the log does not fit.
+    pub(super) fn insist(&mut self, id: FetchId) {
+        self.running.entry(id).and_modify(|(_, tries)| tries.is_vital = true);
     }
 
-    /// Asks every link where the logs in its reach end. The archive is asked for those after this log time.
-    pub(super) fn seek_ends(&mut self, after: Time) -> FetchId {
+    /// Whether what is being asked for has had to wait for a holder that is out of reach, or gives errors.
+    pub(super) fn awaits_a_holder(&self) -> bool {
+        self.has_told_of_wait
+    }
+
+    pub(super) fn excuse(&mut self, hubs: Vec<String>) {
+        self.holders.excuse(hubs);
+    }
+
+    /// Asks every link where the logs in its reach end. The archive is asked for those after this log time. If it `insists`, so is every
+    /// hub that another disk may have reported to.
+    pub(super) fn seek_ends(&mut self, after: Time, insists: bool) -> FetchId {
         self.rebased(after);
+        self.ends_reach = if insists { self.canvass.reach } else { 0 };
         let id = FetchId(self.next_id());
         *self.for_ends.insert(id)
     }
 
-    /// Oldest first. `None` until these links have answered, or have had their time.
-    pub(super) fn take_ends(&mut self, mono: Mono, links: &[Conn]) -> Option<Vec<End>> {
-        self.strays.all_ends(mono, links).inspect(|_| self.for_ends = None)
+    /// Oldest first. `None` until every link has answered or has had its time, and no hub is awaited.
+    pub(super) fn take_ends(&mut self, mono: Mono, parents: &Parents) -> Option<Vec<End>> {
+        let ends = self.strays.all_ends(mono, &parents.open()).filter(|_| self.awaited_for_ends(parents).is_empty());
+        ends.inspect(|_| self.for_ends = None)
+    }
+
+    fn awaited_for_ends(&self, parents: &Parents) -> BTreeSet<String> {
+        self.holders.among(parents, self.for_ends.map_or(0, |_| self.ends_reach), |hub| !self.strays.heard.contains(hub))
     }
 
     pub fn cancel(&mut self, id: FetchId) {
@@ -140,14 +164,19 @@ impl Fetcher {
     pub(super) fn hear(
         &mut self,
         mono: Mono,
-        conn: Conn,
+        (conn, hub): (Conn, &str),
         id: u32,
         mut answer: Answer,
         (log, authorship): (&dyn Log, &Authorship),
     ) -> Result<(), Fault> {
         let asked_at = self.awaited.take_if(|awaited| awaited.0 == id).map(|awaited| awaited.1);
+        self.strays.has_failed |= answer.is_unsure();
         if let Some(ask) = self.strays.asked(conn, id) {
             check_answer(ask, &answer)?;
+            if !answer.is_unsure() {
+                self.canvass.note_answer(hub);
+                self.strays.heard.insert(hub.to_owned());
+            }
             self.strays.hear(conn, answer);
             return Ok(());
         }
@@ -162,7 +191,7 @@ impl Fetcher {
             tracing::error!("a hub has a copy that this depot is not known to have signed: see --believe-unsigned-to");
             answer = Answer::UNSURE;
         }
-        tries.note_answer(&answer);
+        tries.note_answer((conn, hub), &answer);
         let is_piece = !matches!(&answer, Answer::Records(traced) if traced.is_empty());
         if walk.take(answer, Some(log)) {
             tries.note_progress();
@@ -191,7 +220,7 @@ impl Fetcher {
         parents: &mut Parents,
         out: &mut Outbox,
     ) -> Mono {
-        self.strays.answered().flat_map(|conn| parents.hub_at(conn)).for_each(|hub| self.canvass.note_answer(hub));
+        let retry_at = self.strays.retry_if_due(mono, self.for_ends.is_some());
         let dial_at = if fits { self.canvass.tend(mono, parents, out) } else { Mono::NEVER };
         let mut links = parents.open();
         links.sort_by_key(|&conn| (Some(conn) != self.source, Some(conn) != parents.active()));
@@ -206,8 +235,16 @@ impl Fetcher {
             if tries.are_exhausted(mono) {
                 let is_over = tries.give_up();
                 // With no session, a hole makes a break or a loss, which nothing undoes.
-                if is_over && !fits && tries.wait_again() {
-                    tracing::warn!("waiting for the archive or a hub's disk, which gives errors and may have this log");
+                let mut has_awaited = false;
+                if is_over && !tries.is_for_newest_totals() {
+                    let awaited = self.holders.among(parents, usize::MAX, |hub| !fits && tries.is_in_doubt(hub));
+                    has_awaited = !std::mem::replace(&mut tries.awaited, awaited).is_empty();
+                    if !tries.awaited.is_empty() {
+                        continue;
+                    }
+                }
+                if has_awaited {
+                    // The last to answer may have later totals, which make these records needless.
                     walk.seek_totals_again();
                     tries.follow_ask(walk.ask());
                 } else if is_over {
@@ -225,8 +262,19 @@ impl Fetcher {
         let has_strays = fits && self.follow_strays(log);
         let ask_at = self.ask_if_due(mono, (&links, fits || self.for_ends.is_some()), parents, out);
         let is_idle = self.running.is_empty() && self.for_ends.is_none();
+        if fits {
+            self.holders = Holders::default();
+        }
+        let has_told = !fits && self.holders.tend(mono, self.all_awaited(parents), parents, out);
+        self.has_told_of_wait = (self.has_told_of_wait || has_told) && !is_idle && !fits;
         let check_at = if is_idle || links.is_empty() { Mono::NEVER } else { mono + DIAL_EVERY };
-        if has_results || has_strays { mono } else { ask_at.min(check_at).min(dial_at) }
+        if has_results || has_strays { mono } else { ask_at.min(check_at).min(dial_at).min(retry_at) }
+    }
+
+    fn all_awaited(&self, parents: &Parents) -> Awaited {
+        let for_pieces = BTreeSet::from_iter(self.running.values().flat_map(|(_, tries)| tries.awaited.clone()));
+        let lacks_log = !for_pieces.is_empty() || self.ends_reach == NEAREST;
+        Awaited { hubs: &for_pieces | &self.awaited_for_ends(parents), lacks_log }
     }
 
     fn ask_if_due(

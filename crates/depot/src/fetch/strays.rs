@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::fetch::Walk;
 use tiertrack_protocol::fetch::overlap::{Marks, drop_shared, marks_in, marks_in_log};
-use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{FETCH_ELSEWHERE, LONGEST_SEARCH};
 use tiertrack_query::{Log, Stretch, Time};
 use tiertrack_records::fetch::{Answer, Ask, End, split_after};
@@ -20,6 +20,8 @@ use super::{FetchId, Fetched, Fetcher, Want};
 const MOST_AT_ONCE: usize = 1 << 20;
 /// Ends that wait their turn, and boots that are remembered. Any hub can invent them.
 const MOST_ENDS: usize = 1024;
+/// Before all are asked again, once a holder has failed to look. Each wait is twice the last, since a disk may fail for good.
+const RETRY_WAITS: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(600));
 
 #[derive(Default)]
 pub(super) struct Strays {
@@ -33,6 +35,12 @@ pub(super) struct Strays {
     settled: BTreeMap<u64, u64>,
     current: Option<Stray>,
     found: Vec<Stretch>,
+    /// The hubs that have named all the ends in their reach.
+    pub heard: BTreeSet<String>,
+    /// A holder has failed to look, since the links were last asked.
+    pub has_failed: bool,
+    retry_at: Option<Mono>,
+    retry_wait: Duration,
 }
 
 /// One that is being followed back.
@@ -65,6 +73,19 @@ impl Strays {
         self.asked.remove(&conn);
     }
 
+    /// Returns when to call again. It does not back off while reports wait for it.
+    pub fn retry_if_due(&mut self, mono: Mono, is_urgent: bool) -> Mono {
+        if self.retry_at.take_if(|at| mono >= *at).is_some() {
+            self.asked.retain(|_, asked| asked.is_some());
+            self.has_failed = false;
+        } else if self.has_failed && self.retry_at.is_none() {
+            let longest = if is_urgent { RETRY_WAITS.0 } else { RETRY_WAITS.1 };
+            self.retry_wait = (2 * self.retry_wait).clamp(RETRY_WAITS.0, longest);
+            self.retry_at = Some(mono + self.retry_wait);
+        }
+        self.retry_at.unwrap_or(Mono::NEVER)
+    }
+
     fn ask(&self) -> Ask {
         Ask::Ends { archived_after: self.archived_after }
     }
@@ -86,13 +107,9 @@ impl Strays {
 
     pub fn hear(&mut self, conn: Conn, answer: Answer) {
         self.asked.insert(conn, None);
-        if let Answer::Ends(ends) = answer {
+        if let Answer::Ends(ends) | Answer::SomeEnds(ends) = answer {
             ends.into_iter().for_each(|end| self.add(end));
         }
-    }
-
-    pub fn answered(&self) -> impl Iterator<Item = Conn> {
-        self.asked.iter().filter(|(_, asked)| asked.is_none()).map(|(&conn, _)| conn)
     }
 
     /// The ends that have been named, oldest first, once some link has answered and every other has too or has had its time.

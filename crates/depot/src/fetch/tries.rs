@@ -1,11 +1,14 @@
 //! Which hubs have been asked for the next piece of one fetch, and how long that has gone on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{FETCH_ELSEWHERE, HOLE_AFTER, LONGEST_SEARCH};
 use tiertrack_records::fetch::{Answer, Ask};
+
+/// While others are awaited, a hub that is sure that it lacks the piece is left alone for this long.
+const REST_WHILE_WAITING: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Tries {
@@ -19,10 +22,12 @@ pub(super) struct Tries {
     has_waited: bool,
     /// It is not worth waiting for a holder that fails.
     is_hasty: bool,
-    /// One has failed to look, since the wait began.
-    is_unsure: bool,
-    /// It would have ended by now, but for that.
-    pub awaits_a_holder: bool,
+    /// It is for log that has counted, so every hub must say that it lacks the piece.
+    pub is_vital: bool,
+    /// What was last found lacking, and by name whether each hub that said so was sure.
+    denials: (Option<Ask>, BTreeMap<String, bool>),
+    /// It would have ended by now, but for these hubs.
+    pub awaited: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -33,11 +38,13 @@ struct Try {
     at: Option<Mono>,
     has_answered: bool,
     is_late: bool,
+    /// How much longer than usual it is left alone after its answer.
+    rest: Duration,
 }
 
 impl Try {
     fn again_at(&self) -> Option<Mono> {
-        Some(self.at? + FETCH_ELSEWHERE + if self.id.is_some() { LONGEST_SEARCH } else { Duration::ZERO })
+        Some(self.at? + FETCH_ELSEWHERE + if self.id.is_some() { LONGEST_SEARCH } else { self.rest })
     }
 }
 
@@ -50,17 +57,23 @@ impl Tries {
         Tries { is_hasty: true, ..Tries::new(true) }
     }
 
-    pub fn note_answer(&mut self, answer: &Answer) {
-        self.is_unsure |= !self.is_hasty && matches!(answer, Answer::Lacking { is_unsure: true, .. });
+    pub fn note_answer(&mut self, (conn, hub): (Conn, &str), answer: &Answer) {
+        if self.is_for_newest_totals() {
+            return;
+        }
+        if self.denials.0 != self.ask {
+            self.denials = (self.ask, BTreeMap::new());
+        }
+        self.denials.1.insert(hub.to_owned(), !answer.is_unsure());
+        if !self.awaited.is_empty() && !answer.is_unsure() {
+            self.links.entry(conn).and_modify(|link| link.rest = REST_WHILE_WAITING);
+        }
     }
 
-    /// Begins the wait anew if a holder failed during it, and returns whether it did.
-    pub fn wait_again(&mut self) -> bool {
-        let must = !self.is_for_newest_totals() && std::mem::take(&mut self.is_unsure);
-        if must {
-            (self.has_waited, self.stalled, self.awaits_a_holder) = (false, Duration::ZERO, true);
-        }
-        must
+    /// Whether this hub is worth waiting for, if the depot cannot report without the piece.
+    pub fn is_in_doubt(&self, hub: &str) -> bool {
+        let is_sure = self.denials.1.get(hub);
+        if self.is_vital { is_sure != Some(&true) } else { !self.is_hasty && is_sure == Some(&false) }
     }
 
     /// Whether this fetch has itself been stalled for long enough to make a hole.
@@ -110,12 +123,13 @@ impl Tries {
     /// Returns what was asked, if that is what this answers.
     pub fn answered(&mut self, mono: Mono, conn: Conn, id: u32) -> Option<Ask> {
         let link = self.links.get_mut(&conn).filter(|link| link.id == Some(id))?;
-        *link = Try { id: None, at: Some(mono), has_answered: true, is_late: false };
+        *link = Try { at: Some(mono), has_answered: true, ..Try::default() };
         self.ask
     }
 
     pub fn note_progress(&mut self) {
         self.follow_ask(None);
+        self.awaited.clear();
         self.stalled = Duration::ZERO;
     }
 
@@ -127,7 +141,7 @@ impl Tries {
         self.links.values().any(|it| it.has_answered) && self.links.values().all(has_failed)
     }
 
-    fn is_for_newest_totals(&self) -> bool {
+    pub fn is_for_newest_totals(&self) -> bool {
         matches!(self.ask, Some(Ask::NewestTotals { .. }))
     }
 

@@ -107,6 +107,7 @@ impl Hub {
                 link.has_fetched = true;
                 self.hear_fetch(conn, fetch)?;
             }
+            (DepotToHub::Awaiting(awaited), Stage::Welcomed) => self.hear_awaiting(conn, awaited)?,
             (DepotToHub::Totals(part), _) => self.hear_totals(conn, part)?,
             (DepotToHub::Pending { id, list }, _) => {
                 link.depot().into_iter().for_each(|it| self.hear_pending(it, id, &list))

@@ -50,7 +50,7 @@ impl Depots {
         let bytes = match &answer {
             Answer::Records(traced) => traced.len() * size_of::<tiertrack_query::Reading>(),
             Answer::Totals(totals) => totals.bytes.len(),
-            Answer::Ends(_) => 0,
+            Answer::Ends(_) | Answer::SomeEnds(_) => 0,
             Answer::Lacking { .. } => return,
         };
         self.rests.retain(|rest| rest.depot != depot);
@@ -146,10 +146,7 @@ impl Hub {
             };
             let others = depots.asks.remove(&depot).filter(|&asks| asks > 1);
             depots.asks.extend(others.map(|asks| (depot.clone(), asks - 1)));
-            if let Some(link) = self.links.get(&conn) {
-                if !link.is_reporting() && matches!(answer, Answer::Lacking { is_unsure: true, .. }) {
-                    self.note_doubt(&depot);
-                }
+            if self.links.contains_key(&conn) {
                 let answer = self.fetching.depots.cut(clock, depot, fetch, answer);
                 self.send(conn, &HubToDepot::Fetched { id: fetch.id, answer });
             }

@@ -69,15 +69,19 @@ struct Search {
 
 impl Search {
     fn add(&mut self, answer: Answer) {
-        self.best = match (std::mem::replace(&mut self.best, Answer::NOTHING), answer) {
-            (Answer::Ends(known), Answer::Ends(more)) => Answer::ends([known, more].concat()),
+        let is_unsure = self.best.is_unsure() || answer.is_unsure();
+        let best = match (std::mem::replace(&mut self.best, Answer::NOTHING), answer) {
+            (Answer::Ends(known) | Answer::SomeEnds(known), Answer::Ends(more) | Answer::SomeEnds(more)) => {
+                Answer::ends([known, more].concat())
+            }
             (Answer::Totals(known), Answer::Totals(other)) if other.id.time > known.id.time => Answer::Totals(other),
-            (Answer::Lacking { earlier: known, is_unsure: was_unsure }, Answer::Lacking { earlier, is_unsure }) => {
+            (Answer::Lacking { earlier: known, .. }, Answer::Lacking { earlier, .. }) => {
                 let earlier = known.into_iter().chain(earlier).max_by_key(|end| end.mark.count);
-                Answer::Lacking { earlier, is_unsure: is_unsure || was_unsure }
+                Answer::Lacking { earlier, is_unsure }
             }
             (Answer::Lacking { .. }, answer) | (answer, _) => answer,
         };
+        self.best = best.unsure_if(is_unsure);
     }
 
     fn is_settled(&self) -> bool {
@@ -138,7 +142,8 @@ impl Hub {
         while let Some((_, id)) = self.fetching.searches.due.first().copied().filter(|due| due.0 <= self.clock) {
             self.fetching.searches.due.pop_first();
             let mut search = self.fetching.searches.running.remove(&id).expect("only a search that is running is due");
-            if search.awaited.contains(&Holder::Archive) {
+            // A depot that has to be sure asks each other hub itself.
+            if search.awaited.iter().any(|holder| !matches!(holder, Holder::Peer(_))) {
                 search.add(Answer::UNSURE);
             }
             let is_settled = search.is_settled();

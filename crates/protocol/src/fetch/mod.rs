@@ -1,11 +1,13 @@
 //! One fetch from the copies of a depot's log, as a series of [asks](tiertrack_records::fetch). Depots and hubs each choose whom to ask.
 
+mod awaited;
 pub mod overlap;
 mod walk;
 
 use tiertrack_query::{Mark, Stretch, Time};
 use tiertrack_records::fetch::{End, Totals};
 
+pub use self::awaited::Awaited;
 pub use self::walk::Walk;
 
 /// A hub asks for a depot's totals after so many records at most, whatever they cost: four minutes of the largest depot.

@@ -29,7 +29,7 @@ pub fn check_answer(ask: Ask, answer: &Answer) -> Result<(), Fault> {
             check_totals(part).and(require(part.id.time <= by && part.offset == 0, UNASKED))
         }
         (Ask::Totals { id, .. }, Answer::Totals(part)) => check_totals(part).and(require(part.id == id, UNASKED)),
-        (Ask::Ends { .. }, Answer::Ends(ends)) => {
+        (Ask::Ends { .. }, Answer::Ends(ends) | Answer::SomeEnds(ends)) => {
             require(ends.len() <= Answer::MOST_ENDS && ends.iter().copied().all(is_end), "its logs end at no time")
         }
         _ => Err(UNASKED),

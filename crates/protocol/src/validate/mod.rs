@@ -35,7 +35,7 @@ pub const MOST_OPEN_WINDOWS: usize = 10_000;
 /// many events.
 pub const MOST_STAGED: usize = 4_000_000;
 /// Longer than any node's name or address.
-const LONGEST_NAME: usize = tiertrack_query::LONGEST_ADDRESS;
+pub(crate) const LONGEST_NAME: usize = tiertrack_query::LONGEST_ADDRESS;
 
 /// The same for a depot that has a part in this many rows. Whatever its log holds, the windows that are kept of them must fit.
 pub fn most_staged(rows: usize) -> usize {

@@ -37,7 +37,10 @@ pub fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
         HubToRoot::OfferArchiveAt(_, url) => require(url.len() <= LONGEST_URL, "its archive's URL is too long"),
         HubToRoot::Unlisted(depots) => require(depots.len() <= MOST_DEPOTS, "it names too many depots"),
         HubToRoot::Suspect(name) => require(name.len() <= LONGEST_NAME, "it suspects a name that is too long"),
-        HubToRoot::Unsure(name) => require(name.len() <= LONGEST_NAME, "a depot's name is too long"),
+        HubToRoot::Awaiting(waits) => require(
+            waits.len() <= MOST_DEPOTS && waits.iter().all(|(name, it)| name.len() <= LONGEST_NAME && it.is_bounded()),
+            "it names too many that are awaited",
+        ),
         HubToRoot::Want(bytes) => require(*bytes <= MOST_WANTED, "it wants more than any message costs"),
         HubToRoot::Elapsed(read, ago) | HubToRoot::Resumed { elapsed: Some((read, ago)), .. } => {
             require(is_time(read.as_millis()) && is_time(ago.as_millis()), "its count of the budget's clock is no time")

@@ -63,6 +63,11 @@ impl Gathering {
         Gathering { bars_changes: true, ..Gathering::default() }
     }
 
+    /// Whether a depot need not wait to hear what this hub holds of its log. An upgrade casts no doubt on one that is not known to lack any.
+    pub fn excuses(&self, hub: HubId, lacks_log: bool) -> bool {
+        self.given_up.contains(&hub) || (self.is_upgrade && !lacks_log)
+    }
+
     /// The hub is taken to have the roots' own history, unless it names another.
     pub fn relinked(&mut self, hub: HubId, own: Head) {
         self.heads.insert(hub, (own, Standing::Unheard));
@@ -233,6 +238,7 @@ impl State {
         if let Some(name) = names.iter().find(|&name| !self.index.hubs.contains_key(name)) {
             return Outcome::Refused(Problems(vec![format!("there is no hub named {name}")]));
         }
+        self.give_up_on_holders(&who, time, &names.iter().map(|name| self.index.hubs[name]).collect());
         names.retain(|name| self.awaited_hubs().any(|(awaited, _)| awaited == name));
         if !names.is_empty() {
             let hubs = names.iter().map(|name| self.index.hubs[name]);

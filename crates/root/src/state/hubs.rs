@@ -292,7 +292,7 @@ impl State {
             HubToRoot::Drained { depot, to, lost } => self.hear_drained(depot, to, lost),
             HubToRoot::MovesStored { fleet, lacks_homes } => self.hear_moves_stored(fleet, lacks_homes),
             HubToRoot::LoggedTo(depot, time) => self.hear_logged_to(hub, depot, time),
-            HubToRoot::Unsure(depot) => self.hear_unsure(hub, &depot),
+            HubToRoot::Awaiting(waits) => self.hear_awaiting(hub, waits),
             HubToRoot::Relayed(messages) => self.relay(hub, messages),
             HubToRoot::Values { depot, time, digest, values } => self.hear_values(depot, (time, digest), values),
             HubToRoot::Enrol(_) => {}

@@ -74,6 +74,7 @@ fn a_new_disk_waits_for_neither_its_hub_nor_an_absent_neighbour() {
 fn a_break_waits_only_until_the_hub_is_back_with_its_memory() {
     for fault in [Action::Pause { node: HOME }, Action::cut(HOME, None)] {
         let mut world = lose_a_disk_and_a_neighbour(without_copies(network()), fault);
+        super::fixtures::give_up_on(&mut world, HOME, 10_000);
         assert_eq!(Vec::from_iter(world.control.state.awaited_depots()), [("d0", vec!["d1"])]);
         bring_back_the_hub(&mut world);
         assert_eq!((rows_cover_it(&world), world.control.state.awaited_depots().count()), (vec![true; 3], 0));

@@ -134,3 +134,10 @@ pub(super) fn excursion_starts(world: &World) -> Vec<Time> {
 pub(super) fn demand_promises(world: &mut World, millis: Millis) {
     world.run_for(millis).unwrap_or_else(|error| panic!("{error:#}"));
 }
+
+/// An operator stops every wait for this hub.
+pub(super) fn give_up_on(world: &mut World, hub: Node, millis: Millis) {
+    let change = Change::GiveUpOnHubs(vec![hub.to_string()]);
+    world.control.administer(world.now, Command::Admin { who: "operator".into(), time: 0, change }, None);
+    demand_promises(world, millis);
+}

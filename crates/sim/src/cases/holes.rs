@@ -5,7 +5,7 @@ use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Log, Reading, Time};
 
 use super::fixtures::{
-    BACKUP, COLD, CUT, DEPOT, MEND, RESTORE, START, WARM, WIPE, hushed, now, plan, play, put_rule, read, running,
+    BACKUP, COLD, CUT, DEPOT, MEND, RESTORE, START, WARM, WIPE, give_up_on, hushed, now, plan, play, put_rule, read, running,
     source,
 };
 use super::{HOME, after, calm};
@@ -24,7 +24,7 @@ fn send(world: &mut World, time: Time) -> Option<Receipt> {
 }
 
 /// Two readings have counted, and only the hub that is now off has a copy. Returns the time of the first.
-fn with_the_only_copy_away() -> (World, Time) {
+pub(super) fn with_the_only_copy_away() -> (World, Time) {
     let mut world = hushed(Plan { questions: plan().questions, true_clocks: false, ..calm(2, 2) });
     after(&mut world, Action::cut(HOME, Some(Node::Hub(1))), 5000);
     let first = now(&world);
@@ -37,6 +37,7 @@ fn with_the_only_copy_away() -> (World, Time) {
 fn with_readings_in_doubt() -> World {
     let (mut world, first) = with_the_only_copy_away();
     after(&mut world, START, 30_000);
+    give_up_on(&mut world, HOME, 10_000);
     let times = [first, first + 1, now(&world)];
     assert_eq!(
         times.map(|time| send(&mut world, time).map(|it| (it.accepted, it.pending))),
@@ -115,7 +116,7 @@ fn a_second_break_keeps_what_was_pending_whichever_read_fails() {
             assert!(world.now < began_at + 80_000, "reads {failing:?}");
             // Promise 6 runs from the end of the last fault.
             world.progress.interrupt(world.now, |depot| depot == 1);
-            world.run_for(500).unwrap();
+            give_up_on(&mut world, HOME, 500);
         }
         let reads = world.sites[1].disk().reads.get() - before;
         world.run_for(20_000).unwrap();
@@ -184,6 +185,7 @@ fn readings_on_both_sides_of_a_break_are_archived_with_their_fleet() {
             &mut world,
             &[(WIPE, 0), (Action::Kill { node: HOME }, 0), (Action::Mend { node: HOME }, 0), (START, 30_000)],
         );
+        give_up_on(&mut world, HOME, 10_000);
         assert_eq!(world.unstored(1), 1);
         read(&mut world, 0, 1, 5000);
         after(&mut world, HOME_RETURNS, 200_000);

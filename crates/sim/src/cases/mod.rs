@@ -66,6 +66,7 @@ mod rule_times;
 mod runs_across_stays;
 mod shared_log_times;
 mod short_budgets;
+mod silent_holders;
 mod slow_copies;
 mod stale_spells;
 mod storage;

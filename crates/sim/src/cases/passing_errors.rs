@@ -30,7 +30,7 @@ fn an_empty_disk_waits_for_an_archive_that_is_down_if_no_hub_has_its_log() {
     for (millis, named) in [(0, 1), (55_000, 1), (15_000, 0), (20_000, 0)] {
         world.run_for(millis).unwrap();
         let waiting = Vec::from_iter(world.control.state.depots_awaiting_a_holder());
-        assert_eq!(waiting, vec![("d1", "h0"); named]);
+        assert_eq!(waiting, vec![("d1", vec!["h0"]); named]);
     }
     assert_rebuilt(world);
 }

@@ -96,8 +96,8 @@ fn a_moved_loggers_memory_keeps_its_labels_though_a_restore_undoes_a_break() {
     fixtures::wipe(&mut world, 1, true);
     play(&mut world, &[(fixtures::START, 60_000)]);
     assert!(source(&mut world).broke_at.is_some());
+    let (memory, earlier) = ([(now(&world), COLD)], counts(&mut world));
     move_truck(&mut world, (0, 1), 20_000);
-    let (memory, earlier) = (dump(&world), counts(&mut world));
     loans::send(&mut world, 1, &memory);
     play(&mut world, &[(MEND, 30_000), (Action::Relabel { depot: 1, sensor: 3 }, 20_000)]);
     let before = counts(&mut world).into_iter().find(|it| !earlier.contains(it)).unwrap();

@@ -182,15 +182,16 @@ pub fn unlisted(state: &State) -> Vec<(Trouble, Sign)> {
 }
 
 pub fn awaited_holders(state: &State) -> Vec<(Trouble, Sign)> {
-    let sign = |hub| {
+    let sign = |hubs: Vec<&str>| {
         let reason = format!(
-            "it stays stale until it has its log back, and the archive or a hub's disk that may have that fails when {hub} \
-             asks. The hubs' logs say which. To give that up, restart the hubs with `--no-archive` until the depot is \
-             current, or start the hub whose disk fails on an empty data folder"
+            "it logs on, and stays stale until it learns what these hubs hold of its log: {}. Each is out of its reach, or has \
+             a disk or an archive that fails. If that log can be done without, run `tiertrack catalog give-up {}`",
+            hubs.join(", "),
+            hubs.join(" ")
         );
         Sign::Present { reason, patience: 0 }
     };
-    state.depots_awaiting_a_holder().map(|(depot, hub)| (Trouble::Waiting(depot.into()), sign(hub))).collect()
+    state.depots_awaiting_a_holder().map(|(depot, hubs)| (Trouble::Waiting(depot.into()), sign(hubs))).collect()
 }
 
 fn staleness(source: &Source, now: Time) -> Sign {
