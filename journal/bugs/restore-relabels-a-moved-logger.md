@@ -1,14 +1,13 @@
-# A restore can relabel what a moved logger uploaded
-
-It is [open](../../docs/known-issues/wrong/a-restore-relabels-what-a-moved-logger-uploaded.md), and no fix has been tried.
+# A restore relabelled what a moved logger had uploaded
 
 **Found by** an outside test of restores.
 
-**How it showed.** Ten vaccine readings that had counted became dairy, and their excursion left the list. Without the unrelated move it passes.
+**How it showed.** Ten vaccine readings that had counted became dairy, and their excursion left the list. Without an unrelated move it passed.
 
-**Cause.** From the code, and not traced. The unrelated move makes the depot [rebase at the restored cursor](restore-relabels-a-cut-off-depot.md). The upload is dated before its logger came, so `moves/mod.rs` makes it pending a second time.
-It counts again once the old depot has answered, under the labels of that day.
+**Cause.** That move made the depot [rebase at the restored cursor](restore-relabels-a-cut-off-depot.md). The upload is dated before its logger came, so it turned pending a second time.
+It counted again once the old depot had answered, under the labels of that day.
 
-**Fix to try.** An offered reading that had counted on this disk should keep its place and its fleet. That needs proof that the other depot cannot have counted it since.
+**Fix.** Such a rebase now leaves all that has counted alone. A restore that undoes a break, or meets damage, must still log the rest again. So a reading that was logged to count before its stay began is not asked about twice.
+The earlier depots had released the sensor when they answered, and the history holds them to that. It is asked about again only if the new line has itself released the stay, since a later depot may then have counted it.
 
-**Test.** `known_issue_a_restore_relabels_what_a_moved_logger_uploaded`.
+**Tests.** `a_restore_relabels_nothing_that_a_moved_logger_uploaded`, and `a_moved_loggers_memory_keeps_its_labels_though_a_restore_undoes_a_break`.

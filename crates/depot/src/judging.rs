@@ -153,12 +153,14 @@ impl<'a, L: Log> Judge<'a, L> {
         let has_left = |no| self.depot.has_left(no);
         match self.depot.place(incoming.sensor, incoming.time, self.origin) {
             Place::Here => {
-                let number = own.filter(|&own| !has_left(own)).or_else(|| numbering.working(incoming.sensor)).or(own);
+                let last = numbering.all_of_name(incoming.sensor).last().copied();
+                let number = own.filter(|&own| !has_left(own)).or_else(|| numbering.working(incoming.sensor));
+                // It may have left, come back and been retired.
+                let number = number.or(own.and(last));
                 let is_over = |no| {
                     self.depot.retired_at(no).is_some_and(|at| incoming.time > at) && self.origin != Origin::Accepted
                 };
                 // A broker may have queued it before its sensor was retired, and its publisher cannot be told.
-                let last = numbering.all_of_name(incoming.sensor).last().copied();
                 let was_working = |&no: &SensorNo| self.depot.retired_at(no) >= Some(incoming.time) && !has_left(no);
                 number
                     .or_else(|| last.filter(|_| self.origin == Origin::Broker).filter(was_working))

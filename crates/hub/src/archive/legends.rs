@@ -44,6 +44,10 @@ pub(super) fn with_fleets(mut piece: Piece, legend: &Legend, legend_after: Time,
         piece.marks = piece.marks.map(|(parent, _)| (parent, piece.batches.iter().fold(parent, Mark::after)));
         return piece;
     }
+    // The next piece goes on from this one's last fleet, so it must not have that of a later time.
+    if piece.to <= legend_after {
+        return Piece { fleets, ..piece };
+    }
     if fleets.0.is_empty() {
         return Piece { fleets: legend.fleets.between(piece.after, piece.to), ..piece };
     }

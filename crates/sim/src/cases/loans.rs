@@ -256,3 +256,18 @@ fn a_sensor_that_was_once_retired_can_be_lent_while_its_depot_is_cut_off() {
     after(&mut world, Action::Mend { node: OLD }, 30_000);
     assert_eq!(at_rest(&mut world), [(1, 0), (0, 0), (0, 0)]);
 }
+
+/// The reading is from while the truck was away, so it cannot count in its first stay.
+#[test]
+fn a_pending_reading_counts_in_the_last_stay_of_a_sensor_that_came_back_and_was_retired() {
+    let mut world = hushed(plan());
+    after(&mut world, Action::cut(OLD, None), 0);
+    let truck = number_at(&world, 0) as SensorNo;
+    move_truck(&mut world, (0, 1), 5000);
+    world.send(0, &[Reading { sensor: truck, time: now(&world), value: COLD }]).unwrap();
+    play(&mut world, &[(Action::cut(NEW, None), 0), (Action::Mend { node: OLD }, 20_000)]);
+    move_truck(&mut world, (1, 0), 10_000);
+    let retire = Action::RetireSensor { depot: 0, sensor: number_at(&world, 0) };
+    play(&mut world, &[(retire, 10_000), (Action::Mend { node: NEW }, 40_000)]);
+    assert_eq!(at_rest(&mut world), [(1, 0), (0, 0), (0, 0)]);
+}

@@ -9,9 +9,9 @@ use crate::daemon::root::api::catalog::{AwaitedHub, CatalogStatus};
 pub enum Command {
     /// Show how many changes the roots have, and which hubs they are waiting for.
     Status(Output),
-    /// Stop waiting for hubs that are gone for good, so that changes can be made again.
+    /// Stop waiting for hubs that are gone for good, after a restore or for a depot that lacks its log.
     ///
-    /// Any change that only they hold is lost as soon as another is made, and a depot that had heard of such a change of its sensors is held.
+    /// Any change that only they hold is lost as soon as another is made, and a depot that had heard of such a change of its sensors is held. A depot that is waiting for them goes on without any log that only they can reach.
     GiveUp {
         #[arg(required = true, value_name = "HUB")]
         hubs: Vec<String>,
