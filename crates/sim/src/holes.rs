@@ -153,12 +153,15 @@ impl World {
         let depot = node.depot().expect("only a depot waits");
         let is_hidden = |hub: usize| !self.is_clear(node, hub, self.now) || self.now < self.store.down_until;
         let is_named = |hub: &usize| awaited.hubs.contains(&Node::Hub(*hub).to_string());
-        let has_cause = (0..self.relays.len())
-            .filter(is_named)
-            .any(|hub| self.oracle.roster.hubs[hub] && (is_hidden(hub) || self.now < self.relays[hub].disk.faulty_until));
+        let has_cause = (0..self.relays.len()).filter(is_named).any(|hub| {
+            self.oracle.roster.hubs[hub] && (is_hidden(hub) || self.now < self.relays[hub].disk.faulty_until)
+        });
         let events = &self.oracle.truths[depot].events;
         let written = events.written.all().map(|(mark, line)| (line.logged_at, mark));
-        if has_cause && self.is_judged() && (events.roots_were_restored || self.lacks_a_holder((node, depot), written, 0)?) {
+        if has_cause
+            && self.is_judged()
+            && (events.roots_were_restored || self.lacks_a_holder((node, depot), written, 0)?)
+        {
             self.progress.interrupt(self.now, |other| other == depot);
         }
         Ok(())

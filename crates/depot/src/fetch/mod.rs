@@ -126,7 +126,8 @@ impl Fetcher {
     }
 
     fn awaited_for_ends(&self, parents: &Parents) -> BTreeSet<String> {
-        self.holders.among(parents, self.for_ends.map_or(0, |_| self.ends_reach), |hub| !self.strays.heard.contains(hub))
+        self.holders
+            .among(parents, self.for_ends.map_or(0, |_| self.ends_reach), |hub| !self.strays.heard.contains(hub))
     }
 
     pub fn cancel(&mut self, id: FetchId) {
@@ -243,7 +244,7 @@ impl Fetcher {
                         continue;
                     }
                 }
-                if has_awaited {
+                if has_awaited && std::mem::take(&mut tries.may_lack_totals) {
                     // The last to answer may have later totals, which make these records needless.
                     walk.seek_totals_again();
                     tries.follow_ask(walk.ask());

@@ -28,6 +28,8 @@ pub(super) struct Tries {
     denials: (Option<Ask>, BTreeMap<String, bool>),
     /// It would have ended by now, but for these hubs.
     pub awaited: BTreeSet<String>,
+    /// A hub has failed to say which totals it has.
+    pub may_lack_totals: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -59,6 +61,7 @@ impl Tries {
 
     pub fn note_answer(&mut self, (conn, hub): (Conn, &str), answer: &Answer) {
         if self.is_for_newest_totals() {
+            self.may_lack_totals |= answer.is_unsure();
             return;
         }
         if self.denials.0 != self.ask {
@@ -147,6 +150,7 @@ impl Tries {
 
     /// Call once they are exhausted. Returns whether to do without, and not to ask again.
     pub fn give_up(&mut self) -> bool {
+        self.may_lack_totals |= self.is_for_newest_totals() && self.links.values().any(|it| !it.has_answered);
         self.has_waited |= self.stalled >= HOLE_AFTER && !self.is_for_newest_totals();
         self.has_waited || self.is_for_newest_totals()
     }

@@ -101,7 +101,11 @@ impl<L: Log> Depot<L> {
 
     /// The switch that is needed if the log goes on from `cursor` with a reading that must not count here, or might yet for lack of a
     /// `missing` release. It keeps as much of the line as it can.
-    pub(crate) fn switch_for_moves(&self, cursor: Cursor, missing: Option<CoveredRelease>) -> io::Result<Option<Switch>> {
+    pub(crate) fn switch_for_moves(
+        &self,
+        cursor: Cursor,
+        missing: Option<CoveredRelease>,
+    ) -> io::Result<Option<Switch>> {
         let over_by = missing.map_or(0, |it| it.version);
         let end = self.log.last_time().unwrap_or(-1).max(cursor.time);
         let kept_to = self.first_to_outrun_a_move(cursor, over_by)?.map(|time| time - 1);

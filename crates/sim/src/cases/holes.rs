@@ -5,8 +5,8 @@ use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Log, Reading, Time};
 
 use super::fixtures::{
-    BACKUP, COLD, CUT, DEPOT, MEND, RESTORE, START, WARM, WIPE, give_up_on, hushed, now, plan, play, put_rule, read, running,
-    source,
+    BACKUP, COLD, CUT, DEPOT, MEND, RESTORE, START, WARM, WIPE, give_up_on, hushed, now, plan, play, put_rule, read,
+    running, source,
 };
 use super::{HOME, after, calm};
 use crate::action::Action;

@@ -3,7 +3,8 @@
 use tiertrack_query::{Log, Reading};
 
 use super::fixtures::{
-    BACKUP, COLD, CUT, DEPOT, MEND, RESTORE, START, WIPE, give_up_on, hushed, now, plan, play, read, running, source, wipe,
+    BACKUP, COLD, CUT, DEPOT, MEND, RESTORE, START, WIPE, give_up_on, hushed, now, plan, play, read, running, source,
+    wipe,
 };
 use super::holes::with_the_only_copy_away;
 use super::{HOME, after, calm};
@@ -87,7 +88,10 @@ fn readings_keep_their_labels_after_a_restore_though_their_hub_is_down_when_anot
         let time = now(&world);
         read(&mut world, 0, COLD, 5000);
         play(&mut world, &[(Action::Relabel { depot: 1, sensor: 0 }, 10_000), (CUT, 0), (loss, 0)]);
-        play(&mut world, &[(Action::RestoreRoots, 30_000), (Action::Kill { node: HOME }, 0), (MEND, 0), (START, 90_000)]);
+        play(
+            &mut world,
+            &[(Action::RestoreRoots, 30_000), (Action::Kill { node: HOME }, 0), (MEND, 0), (START, 90_000)],
+        );
         assert_eq!(waits(&world), [("d1", vec!["h0"])], "{loss:?}");
         play(&mut world, &[(Action::Mend { node: HOME }, 0), (Action::Start { node: HOME }, 30_000)]);
         assert_eq!(world.control.state.cursor(1).readings, 2);
