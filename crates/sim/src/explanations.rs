@@ -124,7 +124,9 @@ impl World {
             );
             let is_within = it.end.is_some_and(|end| Some(end) <= until);
             ensure!(it.is_explained || !is_within, "an excursion is not explained: {id:?}, {it:?}");
-            ensure!(it.is_explained == record.notice(id).is_none(), "the wrong excursion pages: {id:?}, {it:?}");
+            // With an Alertmanager, notices come to an end, and `pages` judges what has paged.
+            let is_due = record.notice(id).is_some();
+            ensure!(self.plan.has_pagers || it.is_explained != is_due, "the wrong excursion pages: {id:?}, {it:?}");
 
             if truth.covered_to != state.cursor(id.depot).time {
                 continue;

@@ -39,6 +39,7 @@ mod net;
 mod open_seeds;
 mod oracle;
 mod overloads;
+mod pages;
 mod plan;
 mod progress;
 mod question;
@@ -118,6 +119,11 @@ pub struct Args {
     /// Run only the worlds in which some depot has a `stale_after`.
     #[arg(long)]
     pub only_quiet: bool,
+    // Meets eight times as many such worlds in a seed, and no others. Off because it tests less. Turn it on after a change to
+    // what pages. See journal/judging-pages.md.
+    /// Run only a world with maintenances and an Alertmanager, for each seed that has rules.
+    #[arg(long)]
+    pub only_pages: bool,
     /// Fix a protocol setting that seeds would otherwise draw.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
@@ -128,7 +134,7 @@ pub struct Args {
 
 impl Args {
     fn has_every_world(&self) -> bool {
-        self.without.is_empty() && !self.only_quiet
+        self.without.is_empty() && !self.only_quiet && !self.only_pages
     }
 }
 
@@ -209,6 +215,8 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     let plans = Vec::from_iter([plan].into_iter().chain(others));
     let mut plans = Vec::from_iter(Plan::with_look_backs(&plans).into_iter().chain(plans));
     plans.extend(Plan::with_quiet_depots(&plans));
+    plans.extend(Plan::with_pagers(&plans).filter(|_| args.only_pages || seed % 8 == 5));
+    plans.retain(|plan| !args.only_pages || plan.has_pagers);
     plans.retain(|plan| !args.only_quiet || plan.roster.most_leeway() > 0);
     let mut outcome = Outcome::default();
     for plan in plans {
@@ -277,7 +285,20 @@ mod tests {
     pub(super) fn assert_passes(first: u64) {
         let (trace, shrink, keep, plans, forbid, without, only_quiet, tune, cores) = Default::default();
         let outcome = run_seed(
-            &Args { seeds: 1, first, trace, shrink, keep, plans, forbid, without, only_quiet, tune, cores },
+            &Args {
+                seeds: 1,
+                first,
+                trace,
+                shrink,
+                keep,
+                plans,
+                forbid,
+                without,
+                only_quiet,
+                only_pages: false,
+                tune,
+                cores,
+            },
             first,
         );
         let is_met =

@@ -43,6 +43,9 @@ pub struct Plan {
     pub unless: Option<super::explanations::Unless>,
     /// Whether depots keep lists of their own, and people write notes there.
     pub has_staff: bool,
+    /// Whether there are maintenances and an Alertmanager.
+    #[serde(default)]
+    pub has_pagers: bool,
     pub tuning: Tuning,
     pub weather: Weather,
     pub commit_delay: Millis,
@@ -100,6 +103,7 @@ impl Plan {
             rebuilt_at_rest: None,
             unless: None,
             has_staff: false,
+            has_pagers: false,
             rules: BTreeMap::new(),
         }
     }
@@ -151,6 +155,7 @@ impl Plan {
             forbidden: Vec::new(),
             unless: None,
             has_staff: false,
+            has_pagers: false,
             rebuilt_at_rest: None,
             rules: BTreeMap::new(),
         };

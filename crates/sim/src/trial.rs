@@ -10,6 +10,7 @@ use tiertrack_query::{Doubt, Millis, Reading};
 use super::action::Action;
 use super::clock::DAY;
 use super::gap::Gaps;
+use super::pages::OnCall;
 use super::plan::{Ending, Plan};
 use super::roster::Node;
 use super::truth::DepotTruth;
@@ -27,8 +28,15 @@ const CURSORS_WITHOUT_NOTE: usize = 2;
 
 /// So many seeds must between them meet each of these outcomes, and those of [`super::corrections`].
 const ENOUGH_SEEDS: u64 = 300;
-const OUTCOMES: [&str; 6] =
-    ["readings_late", "readings_pending", "ranges_lost", "disk_resets", "takeovers", "rows_superseded"];
+const OUTCOMES: [&str; 7] = [
+    "readings_late",
+    "readings_pending",
+    "ranges_lost",
+    "disk_resets",
+    "takeovers",
+    "rows_superseded",
+    "excursions_paged_again",
+];
 
 /// How much of each thing a run exercised.
 pub type Counts = BTreeMap<String, u64>;
@@ -167,6 +175,7 @@ fn check_rest(world: &mut World) -> Result<()> {
     world.check_corrections_are_shown()?;
     world.check_all_archived()?;
     world.check_depots_lists()?;
+    world.check_pages()?;
     world.control.state.audit_allowances(true).map_err(|why| anyhow!("allowance has leaked: {why}"))?;
     world.check_all_copied()
 }
@@ -210,6 +219,7 @@ fn count(world: &mut World) -> Counts {
         .chain(world.correction_outcomes())
         .chain(world.hub_copies.outcomes())
         .chain(oracle.excursions.outcomes())
+        .chain(world.on_call.iter().flat_map(OnCall::outcomes))
         .map(|(name, count)| (name.to_owned(), count))
         .collect();
     for kind in world.plan.steps.iter().map(|step| step.1.kind()).chain([format!("{:?}", world.plan.ending)]) {

@@ -28,6 +28,7 @@ use super::hub_disks::HubDisk;
 use super::ingress::Ingress;
 use super::net::{Arrival, Host, Net};
 use super::oracle::{Demands, Edit, Oracle};
+use super::pages::OnCall;
 use super::plan::Plan;
 use super::progress::Progress;
 use super::roster::Node;
@@ -73,6 +74,7 @@ pub struct World {
     pub copies: BTreeMap<usize, Copy>,
     /// Rewrites one node's messages. The promises are then not checked, since they assume honest nodes.
     pub forger: Option<Forger>,
+    pub on_call: Option<OnCall>,
     /// Whoever drives it checks its answers, and the oracle does not.
     pub has_own_checker: bool,
     pub faulted_at: Option<Instant>,
@@ -125,6 +127,7 @@ impl World {
             sites: Vec::new(),
             copies: BTreeMap::new(),
             forger: None,
+            on_call: plan.has_pagers.then(|| OnCall::new(plan.seed)),
             has_own_checker: false,
             faulted_at: None,
             store: Store::new(plan.seed),
@@ -195,7 +198,7 @@ impl World {
                 Due::Network => {
                     self.net.advance(self.now).map_or(Ok(()), |(node, arrival)| self.step(node, arrival))?
                 }
-                Due::Commit => self.commit()?,
+                Due::Commit => self.commit().and_then(|()| self.page())?,
                 Due::Heartbeat => {
                     let effects = self.control.send_heartbeats(self.now);
                     self.perform_at_roots(effects)?;
@@ -555,6 +558,7 @@ impl World {
             self.progress.moved_at = Some(self.now);
         }
         self.terms_begun += u64::from(matches!(proposal.command.message(), Some(HubToRoot::Report(it)) if it.seq == 1));
+        self.note_for_pagers(&proposal.command);
         let occasion = Occasion::of(&proposal.command);
         let applied = self.control.apply(proposal.command);
         ensure!(!matches!(applied.outcome, Outcome::Refused(_)), "a good change was refused: {:?}", applied.outcome);

@@ -263,6 +263,7 @@ fn an_image_archives_none_of_its_later_readings_with_the_log_that_it_shares() {
         keep: None,
         plans: Vec::new(),
         only_quiet: false,
+        only_pages: false,
         without: Vec::new(),
         seeds: 1,
         first: 7_001_510,

@@ -45,6 +45,13 @@ pub struct OwedPage {
     pub is_paid: bool,
 }
 
+impl OwedPage {
+    /// Whether its alert fires. One that is over does so until it has paged.
+    pub fn fires_for(self, excursion: &Excursion) -> bool {
+        !self.is_held && (excursion.end.is_none() || !self.is_paid)
+    }
+}
+
 impl Excursion {
     /// A note from the future was dated by a wrong clock, and may have been written at any time.
     fn note_times(&self, repeated_at: Option<Time>, now: Time) -> impl Iterator<Item = Time> {

@@ -33,7 +33,7 @@ impl Standing {
     pub fn of(it: &Excursion, page: OwedPage, (now, escalate_after): (Time, Duration)) -> Standing {
         let is_long_since = |time: Time| u128::try_from(now - time).is_ok_and(|age| age >= escalate_after.as_millis());
         Standing {
-            is_firing: !page.is_held && (it.end.is_none() || !page.is_paid),
+            is_firing: page.fires_for(it),
             page,
             is_old: is_long_since(it.listed_at),
             is_escalated: it.end.is_none() && !page.is_held && !page.is_taken && is_long_since(page.since),

@@ -1,0 +1,145 @@
+//! What must page and what must not, from the contract's words. It takes the list of excursions as true, since that has judges of its own.
+//!
+//! "Every excursion pages once, unless all of it was explained or lay within a maintenance, or someone took it while it could page."
+//! "A maintenance holds pages only for its own span of time, and for sensors that have its labels then. A note that was made while a page
+//! was held does not stop that page." "Pages for those sensors are held until `to`, and sent then for what is still open."
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use tiertrack_protocol::maintenance::{Maintenance, MaintenanceWindow};
+use tiertrack_query::{Extent, Time, Version};
+use tiertrack_root::{Change, Command, ExcursionId, State};
+
+use crate::roster::{Node, Roster};
+
+#[derive(Default)]
+pub struct Judge {
+    /// As the operator asked for them, each with when it was ended.
+    windows: Vec<(MaintenanceWindow, Option<Time>)>,
+    /// When the change was asked for that would make each version of the catalog.
+    versions: BTreeMap<Version, Time>,
+    /// By the ids that people see.
+    pages: BTreeMap<String, Vec<Time>>,
+}
+
+impl Judge {
+    pub fn note(&mut self, command: &Command, state: &State) {
+        let Command::Admin { time, change, .. } = command else { return };
+        // Roots that take a change have gathered all that a restore can bring back.
+        self.forget_what_a_restore_undid(state);
+        match change {
+            Change::Maintain(Maintenance::Add(window)) => self.windows.push(((**window).clone(), None)),
+            Change::Maintain(Maintenance::End(id)) => {
+                self.windows.iter_mut().filter(|it| it.0.id == *id).for_each(|it| it.1 = Some(*time));
+            }
+            _ => drop(self.versions.insert(state.catalog().version + 1, *time)),
+        }
+    }
+
+    fn forget_what_a_restore_undid(&mut self, state: &State) {
+        if state.awaited_hubs().next().is_none() {
+            self.windows = self.in_force(state).map(|(window, end)| (window.clone(), end)).collect();
+        }
+    }
+
+    /// A restore may undo a change that no hub held. [`crate::histories`] demands that it undoes no other.
+    fn in_force<'a>(&'a self, state: &'a State) -> impl Iterator<Item = (&'a MaintenanceWindow, Option<Time>)> {
+        self.windows.iter().filter_map(|(window, ended_at)| {
+            let record = state.excursions();
+            let kept = record.maintenance().iter().find(|it| it.id.starts_with(&window.id))?;
+            Some((window, ended_at.filter(|_| kept.id != window.id)))
+        })
+    }
+
+    fn is_held(&self, id: ExcursionId, time: Time, state: &State, roster: &Roster) -> bool {
+        let depot = &roster.depots[id.depot as usize];
+        let first = depot.first_of_stay(id.sensor.into());
+        let stay = depot.sensors.iter().enumerate().filter(|it| depot.first_of_stay(it.0) == first).map(|it| it.1);
+        let has_begun =
+            |added: Option<Version>| added.and_then(|it| self.versions.get(&it)).is_some_and(|&at| at <= time);
+        let sensor =
+            stay.reduce(|then, next| if has_begun(next.added) { next } else { then }).expect("it has a number");
+        let has_label = |(name, text): (&String, &String)| match name.as_str() {
+            "depot" => *text == Node::Depot(id.depot as usize).to_string(),
+            "sensor" => *text == sensor.name,
+            _ => text == sensor.labels.kind,
+        };
+        self.in_force(state).any(|(window, ended_at)| {
+            (window.from..ended_at.unwrap_or(window.to)).contains(&time) && window.labels.0.iter().all(has_label)
+        })
+    }
+
+    /// The start of the last stretch of an excursion that is neither explained nor held.
+    fn last_free(
+        &self,
+        (id, extent): (ExcursionId, Extent),
+        now: Time,
+        state: &State,
+        roster: &Roster,
+    ) -> Option<Time> {
+        let first = extent.start.max(extent.explained_until.unwrap_or(Time::MIN));
+        let ends = self.in_force(state).map(|(window, ended_at)| ended_at.unwrap_or(window.to));
+        let turns = ends.chain(self.versions.values().copied());
+        let is_held = |time| self.is_held(id, time, state, roster);
+        let freed = turns.filter(|&time| first < time && time < extent.end.unwrap_or(now) && is_held(time - 1));
+        freed.chain([first]).filter(|&time| !is_held(time)).max()
+    }
+
+    pub fn take_page(&mut self, id: ExcursionId, now: Time, state: &State, roster: &Roster) -> Result<()> {
+        let record = state.excursions();
+        let (it, text) = (record.get(id).expect("it is listed"), text_of(id, state));
+        let extent = it.extent(id);
+        ensure!(!it.is_explained, "an explained excursion pages: {text}, {extent:?}, at {now}");
+        let is_held = match extent.end {
+            None => self.is_held(id, now, state, roster),
+            Some(_) => self.last_free((id, extent), now, state, roster).is_none(),
+        };
+        ensure!(!is_held, "an excursion pages though it is held: {text}, {extent:?}, at {now}, by {:?}", self.windows);
+        self.pages.entry(text).or_default().push(now);
+        Ok(())
+    }
+
+    pub fn check_none_is_missed(&self, now: Time, state: &State, roster: &Roster) -> Result<()> {
+        for (id, it) in state.excursions().newest_first(None, false).filter(|it| !it.1.is_explained) {
+            let (extent, text) = (it.extent(id), text_of(id, state));
+            let Some(free) = self.last_free((id, extent), now, state, roster) else { continue };
+            let is_held = |time| self.is_held(id, time, state, roster);
+            // A reading may be dated ahead, so only the end of a hold is a time by the roots' clock.
+            let from = if extent.start < free && is_held(free - 1) { free } else { Time::MIN };
+            let could_page = |time| {
+                let is_over = extent.end.is_some_and(|end| end <= time && !is_held(end - 1));
+                from.max(extent.explained_until.unwrap_or(from)) <= time && (is_over || !is_held(time))
+            };
+            let (pages, notes) = (self.pages.get(&text), Vec::from_iter(it.notes().map(|note| note.at)));
+            ensure!(
+                pages.is_some_and(|all| all.iter().any(|&at| from <= at)) || notes.iter().copied().any(could_page),
+                "a page is missed: {text}, {id:?}, {extent:?}, is free from {free}, and has pages {pages:?} and notes {notes:?} at {now}, under {:?}",
+                self.windows
+            );
+        }
+        Ok(())
+    }
+
+    pub fn outcomes(&self) -> [(&'static str, u64); 3] {
+        let again = self.pages.values().filter(|times| times.len() > 1).count();
+        [
+            ("maintenances", self.windows.len()),
+            ("excursions_paged", self.pages.len()),
+            ("excursions_paged_again", again),
+        ]
+        .map(|(name, count)| (name, count as u64))
+    }
+}
+
+/// Call at rest.
+pub fn check_may_fire(id: ExcursionId, state: &State) -> Result<()> {
+    let record = state.excursions();
+    let it = record.get(id);
+    ensure!(it.is_some_and(|it| it.end.is_none() && !it.is_explained), "an alert is left firing: {id:?}, {it:?}");
+    Ok(())
+}
+
+fn text_of(id: ExcursionId, state: &State) -> String {
+    state.excursions().text_of(state.catalog(), id)
+}
