@@ -1,16 +1,17 @@
 //! What a period lacks though its own log is whole: readings of it that are pending, and late uploads of it that were lost.
 //!
-//! An object's name tells of neither. So this opens the index of all that was logged in the period, and for a week after.
+//! An object's name tells of no loss, nor of pending readings if release 0.4.0 gave it. So besides those that are named for the period, this
+//! opens the index of all that was logged in it, and for a week after.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::pin::pin;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use tiertrack_query::{Millis, Record, Resolved, SensorNo, Time};
 
-use crate::names::{DAYS, HOURS, INCOMING, segment};
+use crate::names::{DAYS, HOURS, INCOMING, Name, segment};
 use crate::section::Section;
 use crate::store::{REQUESTS, unless_gone};
 use crate::{Archive, Error, Result, Selection, Wanted};
@@ -45,7 +46,9 @@ impl Archive {
 
     async fn aftermath_at(&self, depots: BTreeSet<String>, period: &Range<Time>) -> Result<Aftermath> {
         let (mut found, mut kept_from) = (Aftermath::default(), BTreeMap::<String, Time>::new());
-        self.each_section(&depots, period.start - EARLIEST..period.end.saturating_add(LATEST), |_, section| {
+        let logged = period.start - EARLIEST..period.end.saturating_add(LATEST);
+        let may_tell = |name: &Name| touches(&name.logged, &logged) || touches(&name.read, period);
+        self.each_section(&depots, may_tell, |_, section| {
             found.with_losses.extend((!section.coverage.lost.is_empty()).then(|| section.depot.clone()));
             if has_pending(&section, period) {
                 let from = kept_from.entry(section.depot.clone()).or_insert(Time::MAX);
@@ -91,8 +94,12 @@ impl Archive {
         let (mut kept, mut seen) = (Kept::new(), BTreeSet::new());
         'merged: loop {
             let mut sections = Vec::new();
-            self.each_section(&[segment(depot)].into(), from..Time::MAX, |path, it| sections.push((path.clone(), it)))
-                .await?;
+            self.each_section(
+                &[segment(depot)].into(),
+                |name| *name.logged.end() >= from,
+                |path, it| sections.push((path.clone(), it)),
+            )
+            .await?;
             sections.sort_by_key(|it| first_logged(&it.1));
             for (path, section) in sections {
                 let matters = has_pending(&section, period) || kept.values().any(|it| it.1);
@@ -110,19 +117,19 @@ impl Archive {
         }
     }
 
-    /// Those of some depots, in the objects that account for any of these log times. A damaged object is passed over: one that the period needs
+    /// Those of some depots, in the objects that are wanted. A damaged object is passed over: one that the period needs
     /// has failed the read already.
     async fn each_section(
         &self,
         depots: &BTreeSet<String>,
-        logged: Range<Time>,
+        is_wanted: impl Fn(&Name) -> bool,
         mut visit: impl FnMut(&Path, Section),
     ) -> Result<()> {
         let of_depots = |level: &str| Vec::from_iter(depots.iter().map(|depot| Path::from_iter([level, depot])));
         for folders in [vec![INCOMING.into()], of_depots(HOURS), of_depots(DAYS)] {
             let lists = stream::iter(folders).map(|folder| self.objects(folder)).buffer_unordered(REQUESTS).map_ok(
                 |mut all| {
-                    all.retain(|(_, name)| *name.logged.start() < logged.end && *name.logged.end() >= logged.start);
+                    all.retain(|(_, name)| is_wanted(name));
                     all
                 },
             );
@@ -140,6 +147,10 @@ impl Archive {
         }
         Ok(())
     }
+}
+
+fn touches(named: &RangeInclusive<Time>, period: &Range<Time>) -> bool {
+    *named.start() < period.end && *named.end() >= period.start
 }
 
 fn first_logged(section: &Section) -> Time {

@@ -293,16 +293,20 @@ fn retired_once(all: Vec<Description>) -> Vec<Description> {
     kept
 }
 
-/// Adding a column relabels nothing, so its text also describes what the sensor had read under the same number. It says nothing
-/// of a retired number, whose readings may have been another owner's.
+/// Adding a column relabels nothing, so its text also describes what the sensor had read under the same number.
 fn fill_added_columns(all: &mut [Description]) {
     for place in (0..all.len()).rev() {
-        let (own, later) = all[place..].split_first_mut().expect("it has this place");
-        for (column, text) in
-            later.iter().find(|it| it.has_number_of(own) && !it.is_retired).into_iter().flat_map(|next| &*next.labels)
-        {
-            if !own.labels.contains_key(column) {
-                Arc::make_mut(&mut own.labels).insert(column.clone(), text.clone());
+        let Some(next) = all[place + 1..].iter().find(|it| it.has_number_of(&all[place])) else { continue };
+        let own = &all[place].labels;
+        // Release 0.4.0 gave a retired number its sensor's present text, even if that renamed the column of its former owner.
+        let newest = all.iter().rfind(|it| !it.is_retired && (it.founded, it.version) < (next.founded, next.version));
+        let mut dropped = own.iter().filter(|(column, _)| !next.labels.contains_key(*column));
+        if next.is_retired && dropped.any(|(column, text)| newest.and_then(|it| it.labels.get(column)) != Some(text)) {
+            continue;
+        }
+        for (column, text) in &*next.labels.clone() {
+            if !all[place].labels.contains_key(column) {
+                Arc::make_mut(&mut all[place].labels).insert(column.clone(), text.clone());
             }
         }
     }

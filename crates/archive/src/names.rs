@@ -107,7 +107,7 @@ pub(crate) fn owner(path: &Path) -> &str {
 pub(crate) struct Name {
     /// The first and last log time that it accounts for.
     pub logged: RangeInclusive<i64>,
-    /// The first and last time of a reading in it, or zeros if it has none.
+    /// The first and last time of a reading in it, counted, pending or rejected, or zeros if it has none.
     pub read: RangeInclusive<i64>,
     /// Of its index, in hexadecimal.
     pub digest: String,

@@ -99,6 +99,7 @@ fn name(sections: &[Section], index: &[u8]) -> Name {
     let logged = sections.iter().filter_map(|section| section.coverage.all().span());
     let read = sections.iter().flat_map(|section| &section.blocks).map(|block| (block.first, block.last));
     let read = read.chain(sections.iter().flat_map(Section::rejected).map(|it| (it.first, it.last)));
+    let read = read.chain(sections.iter().filter_map(|section| section.order.as_ref()?.pending));
     Name { logged: hull(logged.map(|(after, to)| (after + 1, to))), read: hull(read), digest: hex(&digest(index)) }
 }
 

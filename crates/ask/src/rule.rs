@@ -5,11 +5,12 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
+use std::mem::{replace, take};
 use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tiertrack_archive::{Findings, Need, Ranges, Scanner, Shortfall, Stretch, Subject};
+use tiertrack_archive::{Findings, Need, Point, Ranges, Scanner, Shortfall, Stretch, Subject};
 use tiertrack_query::{FoundRun, Millis, Profile, RuleText, RuleTrial, RunFinder, SilentRun, Time};
 
 use crate::silences::confirmed_by_silence;
@@ -36,10 +37,22 @@ struct Follower {
     finder: Option<RunFinder>,
     /// `finder` is the first, and there are readings before those that it has had.
     has_joined_late: bool,
+    interrupted: Option<Interrupted>,
     runs: Vec<FoundRun>,
     silent: Vec<SilentRun>,
     /// A run that reaches the period may go on beyond what was read.
     needs_more: bool,
+}
+
+/// A run that readings under other labels have followed. If its own labels come back, those were only late, and were logged after a relabel.
+struct Interrupted {
+    subject: Arc<Subject>,
+    finder: RunFinder,
+    has_joined_late: bool,
+    /// Where it is cut otherwise.
+    end: Time,
+    /// The readings since, which satisfy the rule under its labels and their own, each lot with the one before.
+    since: Vec<(Option<Point>, Vec<Point>)>,
 }
 
 /// Those that overlap the period, whole, and in order of start. The findings cover them as well as the period.
@@ -143,6 +156,20 @@ fn cut_at((rule, scanner): Trial, subject: &Subject) -> Option<Time> {
     later.find(|it| can_tell_apart(rule, subject, it)).map(|it| it.since).or(subject.stay_ended)
 }
 
+fn is_cut_between(trial: Trial, a: &Subject, b: &Subject) -> bool {
+    can_tell_apart(trial.0, a, b) || cut_at(trial, a) != cut_at(trial, b)
+}
+
+impl Interrupted {
+    /// Whether it would have gone on through these readings, had they had its labels.
+    fn outlasts(&self, rule: &RuleTrial, previous: Option<Point>, points: &[Point]) -> bool {
+        self.finder.open_since().and_then(|_| finder(rule, &self.subject)).is_some_and(|mut probe| {
+            probe.add(previous, points);
+            probe.first_failure().is_none()
+        })
+    }
+}
+
 impl Follower {
     fn add(&mut self, trial: Trial, Stretch { subject, previous, points }: Stretch, period: &Range<Time>) {
         match self.last.take() {
@@ -153,18 +180,35 @@ impl Follower {
             }
             Some((earlier, _)) if Arc::ptr_eq(&earlier, &subject) => {}
             Some((earlier, last)) => {
-                let (next, cut) = (finder(trial.0, &subject), cut_at(trial, &earlier));
-                if can_tell_apart(trial.0, &earlier, &subject) || cut != cut_at(trial, &subject) {
+                let next = finder(trial.0, &subject);
+                if let Some(mut run) = self.interrupted.take_if(|it| !is_cut_between(trial, &it.subject, &subject)) {
+                    run.since.iter().for_each(|(previous, points)| run.finder.add(*previous, points));
+                    (self.finder, self.has_joined_late) = (Some(run.finder), run.has_joined_late);
+                } else if is_cut_between(trial, &earlier, &subject) {
                     // The depot may have heard of the change late, or have been sent older readings afterwards.
-                    let end = cut.unwrap_or(Time::MAX).clamp(last, points[0].time);
-                    self.close(end, Some(end), period);
-                    (self.finder, self.has_joined_late) = (next, false);
+                    let end = cut_at(trial, &earlier).unwrap_or(Time::MAX).clamp(last, points[0].time);
+                    self.cut_interrupted(period);
+                    let (own, has_joined_late) = (replace(&mut self.finder, next), take(&mut self.has_joined_late));
+                    self.interrupted = own.map(|finder| Interrupted {
+                        subject: earlier,
+                        finder,
+                        has_joined_late,
+                        end,
+                        since: Vec::new(),
+                    });
                 } else if let Some((own, next)) = self.finder.as_mut().zip(next) {
                     own.carry_on_as(next);
                 }
             }
         }
         self.finder.iter_mut().for_each(|finder| finder.add(previous, &points));
+        let all_hold = self.finder.as_ref().is_some_and(|it| it.first_failure().is_none());
+        match &mut self.interrupted {
+            Some(run) if all_hold && run.outlasts(trial.0, previous, &points) => {
+                run.since.push((previous, points.clone()))
+            }
+            _ => self.cut_interrupted(period),
+        }
         self.last = Some((subject, points[points.len() - 1].time));
     }
 
@@ -177,16 +221,30 @@ impl Follower {
                 && trial.1.eras_from(&subject).any(|next| next.since == ended && next.depot != subject.depot)
         };
         let may_go_on = known_to >= read_to - 1 && !subject.stay_ended.is_some_and(has_left);
-        let open_since = self.finder.as_ref().and_then(RunFinder::open_since);
-        self.needs_more |= may_go_on && open_since.is_some_and(|it| it < period.end);
+        let finders = self.finder.iter().chain(self.interrupted.iter().map(|it| &it.finder));
+        self.needs_more |= may_go_on && finders.filter_map(RunFinder::open_since).any(|it| it < period.end);
+        self.cut_interrupted(period);
         let cut = cut_at(trial, &subject).map(|cut| cut.max(last));
-        self.close(cut.unwrap_or(Time::MAX).min(known_to).max(last), cut, period);
+        if let Some(finder) = self.finder.take() {
+            self.close((finder, self.has_joined_late), cut.unwrap_or(Time::MAX).min(known_to).max(last), cut, period);
+        }
     }
 
-    fn close(&mut self, silent_to: Time, cut: Option<Time>, period: &Range<Time>) {
-        let Some(finder) = self.finder.take() else { return };
+    fn cut_interrupted(&mut self, period: &Range<Time>) {
+        if let Some(Interrupted { finder, has_joined_late, end, .. }) = self.interrupted.take() {
+            self.close((finder, has_joined_late), end, Some(end), period);
+        }
+    }
+
+    fn close(
+        &mut self,
+        (finder, has_joined_late): (RunFinder, bool),
+        silent_to: Time,
+        cut: Option<Time>,
+        period: &Range<Time>,
+    ) {
         let holds_to = finder.first_failure().or(cut);
-        self.needs_more |= self.has_joined_late && holds_to.is_none_or(|it| it > period.start);
+        self.needs_more |= has_joined_late && holds_to.is_none_or(|it| it > period.start);
         let (runs, silent) = finder.finish(silent_to, cut);
         self.runs.extend(runs);
         self.silent.extend(silent);

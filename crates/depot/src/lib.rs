@@ -25,6 +25,7 @@ mod moves;
 mod note;
 mod numbering;
 mod offering;
+mod omissions;
 mod only_late;
 mod opening;
 mod pace;

@@ -35,8 +35,6 @@ mod ledger;
 mod look_backs;
 mod mixtures;
 mod net;
-#[cfg(test)]
-mod open_seeds;
 mod oracle;
 mod overloads;
 mod pages;
@@ -282,7 +280,7 @@ fn pick<T: Copy>(rng: &mut fastrand::Rng, choices: &[T]) -> T {
 mod tests {
     use super::*;
 
-    pub(super) fn assert_passes(first: u64) {
+    fn assert_passes(first: u64) {
         let (trace, shrink, keep, plans, forbid, without, only_quiet, tune, cores) = Default::default();
         let outcome = run_seed(
             &Args {
@@ -321,7 +319,7 @@ mod tests {
 
     #[test]
     fn the_seeds_in_which_a_depot_gave_a_run_another_id_than_the_roots_pass() {
-        [472, 703, 1333, 1573, 320_230, 331_117].into_iter().for_each(assert_passes);
+        [472, 703, 1333, 1573, 320_224, 320_230, 331_117].into_iter().for_each(assert_passes);
     }
 
     #[test]

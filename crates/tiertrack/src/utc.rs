@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
+use tiertrack_protocol::clock::YEAR_2000;
 use tiertrack_query::{LAST_TIME, Time, Zone};
 
 /// Such as `2027-01-04T09:30:00.000Z`.
@@ -29,12 +30,32 @@ pub fn in_zone(time: Time, zone: Zone) -> String {
 
 /// Reads a date, a date and a time, or Unix milliseconds. A time is in UTC unless it ends with an offset.
 pub fn parse(text: &str) -> Result<Time, &'static str> {
-    Zone::UTC.parse_time(text)
+    parse_in(Zone::UTC, text)
+}
+
+/// The same in a zone. No reading is from before 2000, so a number that would be is a year, a date without dashes, or seconds.
+pub fn parse_in(zone: Zone, text: &str) -> Result<Time, &'static str> {
+    match text.parse() {
+        Ok(20_000_101..=99_991_231) => zone.parse_time(&format!("{text}T00")),
+        Ok(2000..YEAR_2000) => {
+            Err("as Unix milliseconds that is before 2000; write it as 2027-01-04, or give 0 for the beginning")
+        }
+        _ => zone.parse_time(text),
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_date_without_dashes_is_a_date_and_a_year_or_seconds_are_refused() {
+        assert_eq!(parse("20270104"), parse("2027-01-04"));
+        assert_eq!(parse("0"), Ok(0));
+        for text in ["2027", "202701", "20271304", "1799020800", "202701040930"] {
+            parse(text).expect_err(text);
+        }
+    }
 
     #[test]
     fn each_form_of_a_time_reads_the_same() {

@@ -4,7 +4,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Seek, Write};
 
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use serde_json::from_value;
+use serde_json::{Value, from_value};
 use tiertrack_protocol::answers::{Answer, Answers, Row, Source};
 use tiertrack_protocol::inquiry::History;
 use tiertrack_protocol::retention::kept_for;
@@ -124,7 +124,17 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
     if let Some(since) = recent.since.filter(|&since| period.from.is_none_or(|from| from <= since - every)) {
         eprintln!("{query} was added or changed later, and has no windows from before {}.", rfc3339(since));
     }
-    tell_of_losses(root, start)
+    let Answers { sources, retired, .. } = from_value(root.get("/api/v1/answers?to=0")?)?;
+    if let Some(since) = recent.since.filter(|_| !text["from"].is_null()) {
+        for Source { depot, .. } in retired.iter().filter(|it| it.covered_to >= Some(since.max(start) - READING_AHEAD))
+        {
+            eprintln!(
+                "{depot} has left the fleet. If it did so before {query} was added, its readings are in no window. `tiertrack ask` has them."
+            );
+        }
+    }
+    sources.into_iter().chain(retired).for_each(|source| tell_of_losses(source, start));
+    Ok(())
 }
 
 fn record(row: &Row, aliases: &[String], every: Millis) -> Vec<String> {
@@ -137,20 +147,18 @@ fn record(row: &Row, aliases: &[String], every: Millis) -> Vec<String> {
 }
 
 /// A window's row counts what was covered, so the readings that never were have to be told of apart from it.
-fn tell_of_losses(root: &Client, from: Time) -> anyhow::Result<()> {
-    let Answers { sources, retired, .. } = from_value(root.get("/api/v1/answers?to=0")?)?;
+fn tell_of_losses(Source { depot, lost, reset_at, pending, .. }: Source, from: Time) {
     // A reading is logged at most a minute before its own time, and any time after it.
-    let matters = |logged_at: Time| logged_at + READING_AHEAD >= from;
-    for Source { depot, lost, reset_at, .. } in sources.into_iter().chain(retired) {
-        for (first, last) in lost.into_iter().filter(|lost| matters(lost.1)) {
-            eprintln!("What {depot} logged from {} to {} is lost, and in no window.", rfc3339(first), rfc3339(last));
-        }
-        // A source does not say when that stretch ended.
-        if let Some(time) = reset_at.map(rfc3339) {
-            eprintln!("{depot} was reset, so windows may lack what it logged from {time} until it started afresh.");
-        }
+    for (first, last) in lost.into_iter().filter(|lost| lost.1 + READING_AHEAD >= from) {
+        eprintln!("What {depot} logged from {} to {} is lost, and in no window.", rfc3339(first), rfc3339(last));
     }
-    Ok(())
+    // A source does not say when that stretch ended.
+    if let Some(time) = reset_at.map(rfc3339) {
+        eprintln!("{depot} was reset, so windows may lack what it logged from {time} until it started afresh.");
+    }
+    if pending > 0 {
+        eprintln!("{pending} readings are pending at {depot}, and in no window. `tiertrack pending list` shows them.");
+    }
 }
 
 /// A depot's name, and a client of it if it runs on this machine.
@@ -192,7 +200,8 @@ fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<
     let mut note_gaps = |depot: &Client| {
         let lacking = depot.get(&format!("/api/v1/gaps?{selection}")).ok();
         is_trimmed |= lacking.as_ref().is_none_or(|it| !it["gaps"][0].is_null());
-        pending += lacking.and_then(|it| it["pending"].as_u64()).unwrap_or(0);
+        pending += lacking.as_ref().and_then(|it| it["pending"].as_u64()).unwrap_or(0);
+        lacking.unwrap_or_default()
     };
     let progress = spinner("Reading the depot's log:");
     progress.set_style(ProgressStyle::with_template("{spinner} {msg} {decimal_bytes}")?);
@@ -206,7 +215,7 @@ fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<
             let line = line.with_context(|| format!("the record from {name} is incomplete"))?;
             elsewhere.push((own_time(&line), line));
         }
-        client.iter().for_each(&mut note_gaps);
+        client.iter().for_each(|client| drop(note_gaps(client)));
     }
 
     let record =
@@ -240,16 +249,31 @@ fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<
         let others = if rest.is_empty() { String::new() } else { format!(" or {} other depots", rest.len()) };
         eprintln!("Could not ask {first}{others}. If {sensor} was ever there, those readings are left out.");
     }
+    let lacking = note_gaps(&depot);
     if args.network()?.is_some() {
         tell_of_gaps_in_logs(&args.connect()?, period.from.unwrap_or(0))?;
+    } else {
+        tell_what_one_log_lacks(sensor, &lacking)?;
     }
-    note_gaps(&depot);
     if pending > 0 {
         eprintln!("{pending} readings of {sensor} are pending, and are left out. `tiertrack pending list` shows them.");
     }
     if is_trimmed {
         eprintln!(
             "Some readings of {sensor} may have been trimmed from the logs. `tiertrack record` has those that were archived."
+        );
+    }
+    Ok(())
+}
+
+/// `gaps` is the depot's own account, which is all there is without a root.
+fn tell_what_one_log_lacks(sensor: &str, gaps: &Value) -> anyhow::Result<()> {
+    for (first, last) in from_value::<Option<Vec<_>>>(gaps["lost"].clone())?.unwrap_or_default() {
+        eprintln!("What this depot logged from {} to {} may be lost.", rfc3339(first), rfc3339(last));
+    }
+    if gaps["elsewhere"] == true {
+        eprintln!(
+            "{sensor} has also been at another depot, and what it read there is left out. `tiertrack record` has that."
         );
     }
     Ok(())

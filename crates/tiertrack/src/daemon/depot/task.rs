@@ -23,6 +23,7 @@ use tiertrack_protocol::time::ClockOffset;
 use tiertrack_query::{Layout, Log, Time, Version};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use super::api::Gaps;
 use super::background::Background;
 use super::csv::Selection;
 use super::gateways::Gateways;
@@ -376,10 +377,15 @@ impl Handle {
     }
 
     /// See [`Depot::gaps_with`] and [`Depot::count_pending`].
-    pub async fn gaps(&self, Selection { from, to, sensor }: Selection) -> (Vec<(Time, Time)>, io::Result<usize>) {
+    pub async fn gaps(&self, Selection { from, to, sensor }: Selection) -> io::Result<Gaps> {
         let (from, to) = (from.unwrap_or(0), to.unwrap_or(Time::MAX));
         self.call(move |task| {
-            (task.depot.gaps_with(sensor.as_deref(), from, to), task.depot.count_pending(sensor.as_deref(), (from, to)))
+            Ok(Gaps {
+                gaps: task.depot.gaps_with(sensor.as_deref(), from, to),
+                pending: task.depot.count_pending(sensor.as_deref(), (from, to))?,
+                lost: task.depot.losses_within(from, to),
+                elsewhere: sensor.is_some_and(|name| task.depot.has_been_elsewhere(&name)),
+            })
         })
         .await
     }

@@ -213,3 +213,40 @@ fn exports_that_meet_or_overlap_within_a_day_leave_each_reading_once_with_duckdb
         );
     }
 }
+
+#[test]
+fn a_late_reading_that_follows_a_relabel_does_not_break_the_run_that_it_falls_in() {
+    let mut past = Past::new("sensor,depot,line s,d0,dairy");
+    past.upload("s", hour(5), steady(0..4, 9).chain(steady(4..5, 4)).filter(|it| it.0 != hour(2)));
+    past.apply(hour(6), "sensor,depot,line s,d0,meat");
+    past.upload("s", hour(7), [(hour(2), 12)]);
+    past.upload("s", hour(12), steady(8..12, 10));
+    past.archive_to(hour(12));
+    let found = runs(&past, "line IN ('dairy', 'meat') AND value > 8", "3h", 0..12);
+    assert_eq!(found, ["s,d0,01T00,01T04,9,12", "s,d0,01T08,,10,10"]);
+}
+
+#[test]
+fn a_column_that_is_added_or_renamed_also_describes_what_a_sensor_read_before_a_move() {
+    for (column, text) in [("", ""), (",client", ",acme")] {
+        let mut past = Past::new(&format!("sensor,depot{column} s,d0{text}"));
+        past.upload("s", hour(1), steady(0..1, 25));
+        past.apply(hour(2), &format!("sensor,depot{column} s,d1{text}"));
+        past.apply(hour(3), "sensor,depot,customer s,d1,acme");
+        past.archive_to(hour(4));
+        let sql = "SELECT customer, max(value) AS most FROM readings GROUP BY customer";
+        assert_eq!(past.run(&["ask", sql], &(hour(0)..hour(4))).0, "customer,most\nacme,25\n");
+    }
+}
+
+#[test]
+fn every_command_names_pending_readings_that_were_uploaded_a_month_late() {
+    let mut past = Past::new("sensor,depot,period s,d0,15m");
+    past.upload("s", hour(2), steady(0..2, 4));
+    past.apply(hour(6), "sensor,depot,period s,d1,15m");
+    past.archive_to(hour(700));
+    let reading = Reading { sensor: 0, time: hour(1) + MINUTE, value: 30_000 };
+    past.note("d1", hour(720), Record::Pending { reading, doubt: Doubt::Move });
+    past.archive_to(hour(721));
+    assert_has(&common_remarks(&past, 0..2), &["pending at d1"]);
+}

@@ -121,7 +121,7 @@ pub fn export_parquet(ParquetArgs { folder, past }: ParquetArgs) -> anyhow::Resu
 impl Past {
     fn period(&self, zone: Zone, every: Option<Every>) -> anyhow::Result<Range<Time>> {
         let read = |option, text: &str| {
-            zone.parse_time(text).map_err(|fix| Error::msg(format!("{option} is {text:?}; {fix}")))
+            crate::utc::parse_in(zone, text).map_err(|fix| Error::msg(format!("{option} is {text:?}; {fix}")))
         };
         let (from, to) = (read("--from", &self.from)?, read("--to", &self.to)?);
         let days = Every::parse("1d", zone).map_err(Error::msg)?;

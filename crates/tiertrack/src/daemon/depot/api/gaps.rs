@@ -13,9 +13,13 @@ use crate::http::ApiError;
 #[derive(Serialize, ToSchema)]
 pub struct Gaps {
     /// The first and last log time of each.
-    gaps: Vec<(i64, i64)>,
+    pub gaps: Vec<(i64, i64)>,
     /// How many of these readings are pending, and so are in no export yet.
-    pending: usize,
+    pub pending: usize,
+    /// The first and last log time of each stretch that damage or a lost disk may have taken readings from.
+    pub lost: Vec<(i64, i64)>,
+    /// Whether the sensor has also been at another depot.
+    pub elsewhere: bool,
 }
 
 /// List the gaps in the log
@@ -27,7 +31,9 @@ pub async fn get(
     _: MayRead,
     Query(selection): Query<Selection>,
 ) -> Result<Json<Gaps>, ApiError> {
-    let (gaps, pending) = api.task.gaps(selection).await;
-    let pending = pending.map_err(|error| ApiError::unavailable(format!("cannot read the log: {error}")))?;
-    Ok(Json(Gaps { gaps, pending }))
+    api.task
+        .gaps(selection)
+        .await
+        .map(Json)
+        .map_err(|error| ApiError::unavailable(format!("cannot read the log: {error}")))
 }

@@ -26,6 +26,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use self::access::MayRead;
 use self::budget::Budget;
+pub(super) use self::gaps::Gaps;
 use super::mqtt::{DeadLetters, Unusable};
 use super::strangers::Strangers;
 use super::task::Handle;
