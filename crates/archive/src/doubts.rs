@@ -19,14 +19,17 @@ pub struct Shortfall {
     pub lost: Ranges,
     /// No object accounts for them.
     pub missing: Ranges,
-    /// The last log time that its objects are known to account for, or -1.
+    /// The last log time that its objects are known to account for, or its date if the log is ahead, or -1.
     pub known_to: i64,
 }
 
 impl Shortfall {
-    /// `due` has the log times at which the depot may have taken readings that are wanted.
-    pub(crate) fn new(coverage: &Coverage, due: &Ranges, known_to: i64) -> Shortfall {
-        Shortfall { lost: coverage.lost.within(due), missing: due.without(&coverage.all()), known_to }
+    /// `due` has the log times at which the depot may have taken readings that are wanted. If its log is ahead,
+    /// nothing after the `date` of `known_to` is accounted for.
+    pub(crate) fn new(coverage: &Coverage, due: &Ranges, known_to: i64, date: Option<i64>) -> Shortfall {
+        let accounted = coverage.all().within(&Ranges::of(i64::MIN, date.unwrap_or(i64::MAX)));
+        let lost = coverage.lost.within(due);
+        Shortfall { missing: due.without(&accounted).without(&lost), lost, known_to: date.unwrap_or(known_to) }
     }
 }
 
@@ -85,10 +88,11 @@ impl Selection {
         for (name, coverage) in self.coverage_of(sensor) {
             let depot = segment(name);
             let known_to = self.archived_to.get(&depot).copied().unwrap_or(-1);
-            let closed = self.closed_to(sensor, name, known_to).await?;
+            let date = self.leads.date_of(&depot, known_to);
+            let closed = self.closed_to(sensor, name, date.unwrap_or(known_to)).await?;
             let own = stays.iter().filter(|stay| stay.depot == depot);
             let due = Ranges::from_iter(own.map(|stay| (stay.came - 1, stay.ended.unwrap_or(closed).min(closed))));
-            found.insert(name.into(), Shortfall::new(coverage, &due.within(&period), known_to));
+            found.insert(name.into(), Shortfall::new(coverage, &due.within(&period), known_to, date));
         }
         Ok(found)
     }
@@ -134,6 +138,13 @@ impl Selection {
             beside_others = beside_others.union(&unkept.within(&others));
         }
         Doubts { lost, lost_if_late, missing, reach: reach.unwrap_or(-1), beside_others }
+    }
+
+    /// The time after which a sensor's readings may not be archived yet. That is before [`Doubts::reach`] if a log is ahead.
+    pub fn date_of_reach(&self, sensor: &str, doubts: &Doubts) -> i64 {
+        let open = self.stays(sensor).into_iter().filter(|stay| stay.ended.is_none_or(|ended| ended == i64::MAX));
+        let date = |it: Stay| Some(self.leads.date_of(&it.depot, *self.archived_to.get(&it.depot)?)?.max(it.came));
+        open.filter_map(date).fold(doubts.reach, i64::min)
     }
 
     /// The recorded ones, and if those do not explain where the sensor is or has read, those that its readings show too.

@@ -34,6 +34,7 @@ mod forgeries;
 #[cfg(test)]
 mod garbled;
 mod identity;
+mod leads;
 mod life;
 mod log;
 mod merge;
@@ -52,7 +53,7 @@ mod totals;
 mod verify;
 mod write;
 
-pub use tiertrack_series::{Arrival, Fleets, Moves, Piece, Point, Ranges, Upload};
+pub use tiertrack_series::{Arrival, Dated, Fleets, Moves, Piece, Point, Ranges, Upload};
 
 pub use self::aftermath::Aftermath;
 pub use self::compact::Compactor;

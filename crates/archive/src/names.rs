@@ -15,6 +15,7 @@ pub(crate) const MOVES: &str = "moves";
 pub(crate) const LEAVING: &str = "leaving";
 pub(crate) const RELEASED: &str = "released";
 pub(crate) const RETIRED: &str = "retired";
+pub(crate) const AHEAD: &str = "ahead";
 pub(crate) const RECEIPTS: &str = "receipts";
 pub(crate) const TOTALS: &str = "totals";
 pub(crate) const FLEET: &str = "fleet";

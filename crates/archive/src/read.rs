@@ -14,7 +14,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::path::Path;
 
-use crate::names::{DAYS, HOURS, INCOMING, MOVES, Name, SENSORS, arrival, folder, name_of, owner, segment};
+use crate::leads::Leads;
+use crate::names::{AHEAD, DAYS, HOURS, INCOMING, MOVES, Name, SENSORS, arrival, folder, name_of, owner, segment};
 use crate::readings::{BLOCKS_AHEAD, OrderSource, Source};
 use crate::section::{Block, Coverage, Part};
 use crate::stays::{Arrivals, Stay};
@@ -42,6 +43,7 @@ pub struct Selection {
     pub(crate) recorded_stays: BTreeMap<String, Vec<Stay>>,
     /// By depot's segment, a log time that it is archived to, at least.
     pub(crate) archived_to: BTreeMap<String, i64>,
+    pub(crate) leads: Leads,
     sources: BTreeMap<String, Vec<Arc<Source>>>,
     /// By sensor, the sections that tell of rejected readings.
     pub(crate) rejected: BTreeMap<String, Vec<Arc<OrderSource>>>,
@@ -94,6 +96,7 @@ impl Archive {
             arrivals,
             recorded_stays: BTreeMap::new(),
             archived_to: BTreeMap::new(),
+            leads: Leads::default(),
             sources,
             rejected: BTreeMap::new(),
             own_times,
@@ -135,6 +138,7 @@ impl Archive {
             let folders = depots.iter().map(|depot| Path::from_iter([level, depot])).collect();
             selection.search(folders, level != DAYS, true).await?;
         }
+        selection.leads = self.leads(depots.iter().map(|depot| Path::from_iter([AHEAD, depot])).collect()).await?;
         // A depot of which nothing was found accounts for nothing, and must still be named.
         let found: BTreeSet<_> = selection.coverage.keys().map(|depot| segment(depot)).collect();
         for depot in depots.difference(&found) {

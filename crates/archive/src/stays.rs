@@ -71,7 +71,7 @@ impl Ends {
 }
 
 impl Archive {
-    async fn list_all(&self, folders: Vec<Path>) -> Result<Vec<ObjectMeta>> {
+    pub(crate) async fn list_all(&self, folders: Vec<Path>) -> Result<Vec<ObjectMeta>> {
         stream::iter(folders).map(|folder| self.list(folder)).buffer_unordered(REQUESTS).try_concat().await
     }
 

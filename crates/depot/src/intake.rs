@@ -94,10 +94,9 @@ impl<L: Log> Depot<L> {
         }
     }
 
-    /// The depot cannot tell whether a later reading is in the future, and so keeps it as pending. It is `Time::MAX` while the clocks leave no doubt.
+    /// A later reading may be in the future, and so does not count yet.
     pub fn can_judge_to(&self, now: Now) -> Time {
-        let doubtful = self.clock.doubtful(now);
-        if doubtful.is_empty() { Time::MAX } else { doubtful.start + READING_AHEAD }
+        self.clock.doubtful(now).start + READING_AHEAD
     }
 
     /// The time to give a reading that comes without one.

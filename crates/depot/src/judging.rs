@@ -128,7 +128,7 @@ impl<'a, L: Log> Judge<'a, L> {
             return Ok(verdict);
         }
         self.draft.lacks = self.draft.lacks.max(lacks);
-        let position = match suspicion.or(self.clock_doubt(time)).or(doubt).or(lacks.map(|_| Doubt::Hole)) {
+        let position = match suspicion.or(self.clock_doubt(incoming)).or(doubt).or(lacks.map(|_| Doubt::Hole)) {
             Some(doubt) => Position::Unknown(doubt),
             None => self.position(reading)?,
         };
@@ -195,10 +195,10 @@ impl<'a, L: Log> Judge<'a, L> {
         }
     }
 
-    fn clock_doubt(&self, time: Time) -> Option<Doubt> {
-        ((self.is_first_hand() || self.origin == Origin::Ahead)
-            && time > self.depot.clock.doubtful(self.now).start + READING_AHEAD)
-            .then_some(Doubt::Clock)
+    fn clock_doubt(&self, incoming: Incoming) -> Option<Doubt> {
+        let is_unjudged = self.is_first_hand() || self.origin == Origin::Ahead;
+        let is_ahead = is_unjudged && incoming.time > self.depot.can_judge_to(self.now);
+        (is_ahead || self.depot.awaits_roots_time(incoming, self.origin)).then_some(Doubt::Clock)
     }
 
     /// Where a reading that the log lacks falls in its stay.

@@ -51,6 +51,7 @@ impl PeerClock {
 #[derive(Clone, Copy, Debug)]
 pub struct LogClock {
     offset: ClockOffset,
+    started_at: Time,
     steered_at: Mono,
     /// What it has to lose from then on. That goes evenly, since a step back would make a quiet sensor seem recent.
     excess: Duration,
@@ -83,6 +84,7 @@ impl LogClock {
         }
         LogClock {
             offset: ClockOffset::new(start, now.mono),
+            started_at: start,
             steered_at: now.mono,
             excess: Duration::ZERO,
             rest: Duration::ZERO,
@@ -97,6 +99,11 @@ impl LogClock {
 
     pub fn is_set(self) -> bool {
         self.is_set
+    }
+
+    /// The log time at which it started, if it has not heard the root's time since.
+    pub fn alone_since(self) -> Option<Time> {
+        self.root.is_none().then_some(self.started_at)
     }
 
     /// Whether it rests on a wall clock that could yet be overruled at no cost.

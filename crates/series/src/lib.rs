@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_range::adaptive::{Coder, Integers, Odds};
 
 pub use self::order::{OrderReader, OrderWriter, Outline};
-pub use self::piece::{Fleets, MOST_STRETCHES, PIECE_RECORDS, Piece, Upload, readings_in};
+pub use self::piece::{Dated, Fleets, MOST_STRETCHES, PIECE_RECORDS, Piece, Upload, readings_in};
 pub use self::ranges::Ranges;
 use self::times::Times;
 use self::values::Values;

@@ -70,6 +70,14 @@ impl Fleets {
     }
 }
 
+/// When a piece ended, if its log was ahead of the network's time.
+#[derive(Clone, Debug)]
+pub struct Dated {
+    pub depot: String,
+    pub log_time: Time,
+    pub date: Time,
+}
+
 /// A piece, as a hub hands it to the archive.
 #[derive(Clone, Debug)]
 pub struct Upload {

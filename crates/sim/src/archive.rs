@@ -169,8 +169,8 @@ impl World {
         let write = self.store.writes.remove(place);
         let (node, is_down) = (Node::Hub(write.hub), self.now < self.store.down_until);
         let reply = match &write.request {
-            ArchiveRequest::Store(_) if is_down => None,
-            ArchiveRequest::Store(uploads) => Some(ArchiveReply::Stored { refused: self.shelve_all(uploads)? }),
+            ArchiveRequest::Store(..) if is_down => None,
+            ArchiveRequest::Store(uploads, _) => Some(ArchiveReply::Stored { refused: self.shelve_all(uploads)? }),
             &ArchiveRequest::Fetch { id, ref depot, ask } => {
                 let answer = if is_down { Answer::UNSURE } else { self.store.logs.fetch(depot, &Origins::All, ask) };
                 Some(ArchiveReply::Fetched { id, answer })

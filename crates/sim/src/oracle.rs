@@ -131,6 +131,8 @@ impl Oracle {
             let cursor = state.cursor(depot as DepotId);
             let outcome = truth.follow(covered.as_ref().unwrap_or(source), cursor, entry, &mut self.ledger);
             outcome.with_context(|| format!("{source:?}"))?;
+            let made_at = truth.reached_at.map_or(answers.time, |at| crate::clock::EPOCH + at);
+            truth.events.dates.note(cursor, made_at, answers.time);
             truth.is_let_go |= released >> depot & 1 == 1;
             truth.receipts.check(source, &self.ledger)?;
             if released >> depot & 1 == 1 {

@@ -4,6 +4,7 @@
 //! not believed: a process must have reported that cursor, its log must go on from all that was covered before, and the [`Ledger`] must
 //! know each reading in it to have been sent, and to count nowhere else.
 
+mod dates;
 mod stays;
 mod written;
 
@@ -70,6 +71,7 @@ pub struct Events {
     /// Of the last reading that its present disk has acknowledged.
     pub last_logged_at: Option<Time>,
     pub roots_were_restored: bool,
+    pub dates: dates::Dates,
     /// How many reports came before the last restore.
     reports_restored: usize,
     /// Log times that it listed as lost after a restore, while some record up to then had no holder in reach.

@@ -16,7 +16,8 @@ use tiertrack_series::{Point, Ranges};
 use super::tracks::Run;
 use super::{Findings, Need, Scanner};
 use crate::fleet::described_by;
-use crate::names::{DAYS, HOURS, INCOMING, Name, name_of, owner, segment};
+use crate::leads::Leads;
+use crate::names::{AHEAD, DAYS, HOURS, INCOMING, Name, name_of, owner, segment};
 use crate::readings::{OrderSource, Source};
 use crate::section::Coverage;
 use crate::stays::{Ends, left_after};
@@ -28,6 +29,7 @@ const HOUR: Time = 3_600_000;
 pub(super) struct Planner<'a> {
     archive: &'a Archive,
     ends: &'a BTreeMap<String, Ends>,
+    leads: Leads,
     period: Range<Time>,
     need: &'a dyn Fn(&Subject) -> Need,
     /// For each sensor in the fleet's history.
@@ -99,9 +101,10 @@ impl<'a> Planner<'a> {
             (segment(name), Depot { name: name.clone(), need, stays, ..Depot::unknown(&segment(name)) })
         }));
         let (ends, moved, findings) = (&scanner.ends, RefCell::default(), findings.into());
-        let planner = Planner { archive, ends, period, need, needs, moved, findings };
-        let is_needed = |depot: &str| depots.get(&segment(depot)).is_none_or(|it| it.need > Need::Nothing);
         let mut newest = archive.objects(INCOMING).await?;
+        let leads = archive.leads(vec![AHEAD.into()]).await?;
+        let planner = Planner { archive, ends, leads, period, need, needs, moved, findings };
+        let is_needed = |depot: &str| depots.get(&segment(depot)).is_none_or(|it| it.need > Need::Nothing);
         newest.retain(|(_, name)| planner.may_matter(name, Need::Previous));
         for section in planner.open(&newest, true, &is_needed).await? {
             depots.entry(segment(&section.depot)).or_insert_with_key(|it| Depot::unknown(it)).sections.push(section);
@@ -125,7 +128,9 @@ impl<'a> Planner<'a> {
         let mut coverage = Coverage::default();
         sections.iter().for_each(|section| coverage.add(&section.coverage));
         let known_to = coverage.known_to().max(hours_reach).max(last_logged(&others));
-        let shortfall = Shortfall::new(&coverage, &self.due(&segment, &stays, known_to), known_to);
+        let date = self.leads.date_of(&segment, known_to);
+        let due = self.due(&segment, &stays, date.unwrap_or(known_to));
+        let shortfall = Shortfall::new(&coverage, &due, known_to, date);
         let name = sections.first().map_or(name, |section| section.depot.clone());
         self.findings.borrow_mut().depots.insert(name, shortfall);
 

@@ -5,6 +5,7 @@ mod doubts;
 mod folder;
 mod format;
 mod identity;
+mod leads;
 mod logs;
 mod merging;
 mod s3;

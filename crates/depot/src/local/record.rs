@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::lists::Key;
+use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_query::{
     ExcursionEvent, Extent, Extremes, Limit, Log, RuleCaption, RuleId, RunEnd, Sensor, SensorNo, Stage, Time, Tip,
     lasted_to, sensor_in_ids,
@@ -289,6 +290,7 @@ impl Record {
             let cut_at =
                 || depot.ends_of(key.1, key.0).into_iter().flatten().min().or(caption.is_none().then_some(time));
             if let Some(end) = extent.end.is_none().then(cut_at).flatten().filter(|&end| end <= time) {
+                let end = if end > date + CLOCK_TOLERANCE { date } else { end };
                 (extent.end, extent.is_cut) = (Some(end.max(extent.start)), true);
             }
             let is_explained = extent.explained_until.is_some() && extent.is_explained(lasted_to(key.0));

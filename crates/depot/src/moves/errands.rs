@@ -109,9 +109,10 @@ impl<L: Log> Depot<L> {
 
     fn routes(&self, now: Now) -> BTreeMap<Route, Vec<(SensorNo, RangeInclusive<Time>)>> {
         let mut routes = BTreeMap::<_, Vec<_>>::new();
-        for (no, wait, times) in self.all_waits(now) {
+        for (no, wait, times) in self.all_waits(now).filter(|it| it.1 != Wait::Clock) {
             let Some(stay) = self.latest_stay(self.name_of(no)) else { continue };
-            if let Some(left) = &stay.left {
+            // The next depot takes them on trust, so they must have been dated by more than this machine's clock.
+            if let Some(left) = stay.left.as_ref().filter(|_| self.clock.alone_since().is_none()) {
                 routes.entry(Route::Pass(left.now_at.0)).or_default().push((no, times));
             } else if wait == Wait::MovedHere {
                 // A depot has counted nothing that is dated after the sensor last left it.

@@ -3,6 +3,7 @@
 //! Each is a record of the log, and so is the end of its wait. So they are copied to the hubs, and come back with a rebuilt disk, as
 //! any others do. One counts only if it is logged again, through intake, which takes nothing twice.
 
+mod ahead;
 mod counting;
 mod index;
 mod judging;

@@ -3,6 +3,7 @@
 //! The roots say which archive is the network's. The driver stores in no other, so a hub that has the wrong one, or was
 //! given none by mistake, is to its depots one whose archive is down.
 
+mod leads;
 mod legends;
 mod pieces;
 mod progress;
@@ -19,7 +20,7 @@ use tiertrack_protocol::timing::ARCHIVE_EVERY;
 use tiertrack_protocol::{Effects, Event, Now};
 use tiertrack_query::{DepotId, Time, Version};
 use tiertrack_records::fetch::{Answer, Ask, Totals};
-use tiertrack_series::{Moves, Upload};
+use tiertrack_series::{Dated, Moves, Upload};
 
 use self::pieces::Pieces;
 use super::Hub;
@@ -28,8 +29,8 @@ use crate::fetch::Holder;
 /// Work for whoever drives the hub. Unless it says otherwise, each must be answered with one [`ArchiveReply`], however long that takes.
 #[derive(Debug)]
 pub enum ArchiveRequest {
-    /// Try until they are durable.
-    Store(Vec<Upload>),
+    /// Try until they are durable. Those of logs that are ahead have dates, which are stored first.
+    Store(Vec<Upload>, Vec<Dated>),
     /// Fill these with a sensor's readings.
     History { id: u64, sensor: String, stretches: Stretches, share: Share },
     /// Try once, and store the fleet's part of the history too. That must reach this version.

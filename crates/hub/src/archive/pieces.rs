@@ -137,14 +137,18 @@ impl Hub {
     /// Call also as a member is dismissed.
     pub(crate) fn follow_for_archive(&mut self, depot: DepotId) {
         let Some(member) = self.members.get(&depot) else { return };
+        let now = self.root_time();
         let (restore_id, pieces) = (self.restore_id, self.archive.as_mut().map(|archive| &mut archive.pieces));
         let progress = pieces.filter(|it| it.restore_id == restore_id).and_then(|it| it.depots.get_mut(member.name()));
-        progress.into_iter().for_each(|progress| progress.follow(member.cursor(), member.acknowledged(), self.clock));
+        if let Some(progress) = progress {
+            progress.follow(member.cursor(), member.acknowledged(), self.clock);
+            now.into_iter().for_each(|now| progress.lead.follow(member.cursor().time, now));
+        }
     }
 
     /// Returns when to call again. A hub steps often enough for its reviews, whatever this says.
     pub(crate) fn store_if_due(&mut self) -> Mono {
-        let (clock, members) = (self.clock, self.members.len());
+        let (clock, members, now) = (self.clock, self.members.len(), self.root_time());
         if self.pieces().is_some_and(|pieces| clock >= pieces.review_at) {
             self.review();
         }
@@ -157,10 +161,12 @@ impl Hub {
             return due;
         }
         let split = |(number, outcome, upload): (_, _, Upload)| ((number, outcome, upload.depot.clone()), upload);
+        let date = |it: &Upload| pieces.depots.get(&it.depot).map(|own| own.lead).unwrap_or_default().date(it, now?);
+        let dates = pieces.gathered.values().filter_map(|it| date(&it.2)).collect();
         let (storing, uploads) = std::mem::take(&mut pieces.gathered).into_values().map(split).unzip();
         (pieces.storing, pieces.store_at, pieces.gathered_records) = (Some(storing), None, 0);
         if let Some(archive) = &mut self.archive {
-            archive.requests.push(ArchiveRequest::Store(uploads));
+            archive.requests.push(ArchiveRequest::Store(uploads, dates));
         }
         Mono::NEVER
     }

@@ -17,6 +17,7 @@ use tiertrack_store::RequestId;
 const ONE_LOSS: Millis = 600_000;
 
 pub(super) struct Progress {
+    pub lead: super::leads::Lead,
     /// The archive accounts for every log time up to this.
     stored: Time,
     /// The mark and the version of the fleet there, if they are known.
@@ -135,6 +136,7 @@ impl Progress {
         let (missed, to_mend, refused, conns) = Default::default();
         let (end, lacks_since, process, source) = (None, None, None, None);
         Progress {
+            lead: Default::default(),
             stored: -1,
             anchor: None,
             fleet: None,

@@ -40,8 +40,9 @@ pub struct Lifetime {
 /// What the rows that share one set of contributors have in common.
 #[derive(Clone, Copy)]
 struct CoverageSummary {
-    /// The least cursor time, version that was looked back for, and fleet. All are at their greatest if the set is empty.
+    /// The least cursor time, date of a log that is ahead, version that was looked back for, and fleet. All are at their greatest if the set is empty.
     time: Time,
+    lived_to: Time,
     version: Version,
     fleet: Version,
     filled: Filled,
@@ -65,6 +66,7 @@ struct View<'a> {
 impl CoverageSummary {
     const NOBODY: CoverageSummary = CoverageSummary {
         time: Time::MAX,
+        lived_to: Time::MAX,
         version: Version::MAX,
         fleet: Version::MAX,
         filled: Filled::ALL,
@@ -77,6 +79,7 @@ impl CoverageSummary {
     fn and(self, other: CoverageSummary) -> CoverageSummary {
         CoverageSummary {
             time: self.time.min(other.time),
+            lived_to: self.lived_to.min(other.lived_to),
             version: self.version.min(other.version),
             fleet: self.fleet.min(other.fleet),
             filled: self.filled.min(other.filled),
@@ -127,23 +130,26 @@ impl ReadSnapshot {
                     self.depots[id as usize].cursor.fleet < group.versions.retired
                         && *relabelling.entry(id).or_insert_with(|| self.owes_relabel(id))
                 });
-            let (first, furthest, trails_to) = *sets.entry(group.set).or_insert_with(|| {
+            let (first, furthest, trails_to, lived_to) = *sets.entry(group.set).or_insert_with(|| {
                 let depots = self.index.sets[group.set].iter();
                 let first = depots.clone().filter_map(|&id| self.timeline.first_covered(id)).min();
-                let covered_to = |&id: &DepotId| self.depots[id as usize].cursor.time;
+                let covered_to =
+                    |&id: &DepotId| self.depots[id as usize].cursor.time.min(self.depots[id as usize].lived_to);
                 let trails = |&&id: &&DepotId| {
                     self.catalog.depots[id as usize].stale_after.is_quiet() && !self.sources.is_stale(id)
                 };
+                let working = depots.clone().map(|&id| &self.depots[id as usize]).filter(|it| !it.released);
+                let lived_to = working.map(|it| it.lived_to).fold(Time::MAX, Time::min);
                 let (furthest, trails_to) =
                     (depots.clone().map(covered_to).max(), depots.filter(trails).map(covered_to).min());
-                (first.unwrap_or(Time::MAX), furthest.unwrap_or(-1), trails_to.unwrap_or(Time::MAX))
+                (first.unwrap_or(Time::MAX), furthest.unwrap_or(-1), trails_to.unwrap_or(Time::MAX), lived_to)
             });
             let start = first.max(self.timeline.time_of(group.versions.added)).max(slides_from.unwrap_or(Time::MIN));
             Lifetime {
                 times: start..self.retired_at(group),
                 furthest,
                 trails_to,
-                latest_end: self.latest_end,
+                latest_end: self.latest_end.min(lived_to),
                 awaits_relabel,
             }
         };
@@ -182,6 +188,7 @@ impl ReadSnapshot {
         }
         CoverageSummary {
             time: depot.cursor.time,
+            lived_to: depot.lived_to,
             version: depot.cursor.looked_back(),
             fleet: depot.cursor.fleet,
             filled: depot.cursor.filling.filled,
@@ -287,7 +294,7 @@ impl<'a> View<'a> {
         let departed = if held.is_none() { self.departed(group, key.window) } else { Vec::new() };
         let holds_it_back = |id: &DepotId| {
             let own = self.depot(*id);
-            own.time == summary.time || own.stale > 0 || silent.binary_search(id).is_ok()
+            own.time == summary.time || own.lived_to < Time::MAX || own.stale > 0 || silent.binary_search(id).is_ok()
         };
         let is_held_back = departed.iter().any(holds_it_back);
         summary.depots -= departed.len() as u32;
@@ -299,7 +306,7 @@ impl<'a> View<'a> {
             || summary.any_released
             || is_held_back
         {
-            (summary.time, summary.stale) = (Time::MAX, 0);
+            (summary.time, summary.lived_to, summary.stale) = (Time::MAX, Time::MAX, 0);
             for &id in contributors.iter() {
                 let (entry, depot) = (&snapshot.catalog.depots[id as usize], &snapshot.depots[id as usize]);
                 let covered = match held {
@@ -335,7 +342,8 @@ impl<'a> View<'a> {
                         || silent.binary_search(&id).is_ok()
                         || snapshot.time - time > entry.stale_after.as_millis();
                     (summary.time, summary.stale) = (summary.time.min(time), summary.stale + u32::from(stale));
-                } else if window_end.is_some_and(|end| time < end)
+                    summary.lived_to = summary.lived_to.min(depot.lived_to);
+                } else if window_end.is_some_and(|end| time.min(depot.lived_to) < end)
                     && key.window < entry.retired_at.max(depot.uncounted.map(|it| it.0 + 1))
                 {
                     lacks.push(entry.name.clone());
@@ -385,7 +393,7 @@ impl<'a> View<'a> {
             is_in_doubt && (summary.time != Time::MAX || is_owed || lost_before(snapshot.retired_at(group)));
         let is_past = |end| match summary.time {
             Time::MAX => snapshot.time > end,
-            covered_to => covered_to > end && end <= snapshot.latest_end,
+            covered_to => covered_to.min(summary.lived_to) > end && end <= snapshot.latest_end,
         };
         // Restored roots may lack the return of a retired sensor. Its depot reports only once they have that.
         let may_return = |&id: &DepotId| {

@@ -20,6 +20,8 @@ const PAGE: usize = 16;
 
 pub(super) struct DepotView {
     pub cursor: Cursor,
+    /// If its log is ahead, it has reported nothing of what happened after this. Otherwise `Time::MAX`.
+    pub lived_to: Time,
     pub silent: Arc<SilentSensors>,
     pub is_quiet: bool,
     fresh_for: Duration,
@@ -143,6 +145,7 @@ impl DepotView {
             });
         DepotView {
             cursor,
+            lived_to: depot.dating.lived_to.unwrap_or(Time::MAX),
             silent,
             is_quiet: state.catalog.depots[id as usize].stale_after.is_quiet(),
             fresh_for: cursor.freshness.fresh_for() + state.leeway(id),

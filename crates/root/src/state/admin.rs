@@ -67,7 +67,10 @@ impl State {
             Act::Settled { depot, what, is_written_off } => {
                 return self.settle(depot, is_written_off, AuditEntry { time: entry.time, who: entry.who, what });
             }
-            Act::FleetShown { depot, fleet, at } => return self.note_fleet_shown(depot, fleet, at),
+            Act::FleetShown { depot, fleet, at } => {
+                self.note_date(depot, at, entry.time);
+                return self.note_fleet_shown(depot, fleet, at);
+            }
             _ => {}
         }
         let before = self.catalog.clone();

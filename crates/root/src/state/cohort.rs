@@ -29,6 +29,8 @@ pub(crate) struct Depot {
     pub via: Option<HubId>,
     pub liveness: Liveness,
     pub losses: LossHistory,
+    #[serde(default)]
+    pub dating: super::dating::Dating,
     /// Its hub has been told to park it.
     pub evicted: bool,
     /// It has left the fleet, and nothing waits for it any more.
@@ -78,6 +80,7 @@ impl Default for Depot {
             released_at: Default::default(),
             liveness: Liveness::default(),
             losses: LossHistory::default(),
+            dating: Default::default(),
             evicted: false,
             released: false,
             is_held: false,

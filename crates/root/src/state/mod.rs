@@ -34,6 +34,7 @@ pub(super) mod cohort;
 pub(super) mod configs;
 #[cfg(test)]
 mod costs;
+mod dating;
 mod departures;
 pub(super) mod depots;
 pub(super) mod derived;

@@ -84,6 +84,8 @@ impl State {
             let has_moved = member.cursor != self.cursor(member.depot);
             let before = self.cursor(member.depot);
             self.move_depot(member.depot, member.cursor, &member.per_depot);
+            let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
+            self.date_cursor(member.depot, before, clock, (member.age < u16::MAX).then_some(age));
             self.record_fleet_shown(member.depot, before, &member.excursions);
             self.take_excursions(member.depot, before, &member.excursions);
             self.drop_staged(member.depot);
@@ -95,7 +97,6 @@ impl State {
             depot.reported.silent.apply(&member.silent);
             depot.losses.add(&member.lost);
             depot.losses.add_boot_ends(member.cursor, &member.boot_ends);
-            let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
             depot.via = Some(hub);
             depot.is_held &= !has_moved;
             depot.liveness.hear(self.now, age, overdue_after);

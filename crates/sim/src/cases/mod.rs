@@ -24,6 +24,7 @@ mod dead_depots;
 mod defrosts;
 mod depot_clocks;
 mod displacements;
+mod fast_clocks;
 mod fetching;
 mod fixtures;
 mod freshness;

@@ -209,9 +209,21 @@ impl Ruling {
         // Restored roots may be told when the depot heard of a retirement, which is before the report that shows it.
         let is_told = truth.events.roots_were_restored && spell.retired_in.is_some();
         let last = run.readings[run.readings.len() - 1].logged_at;
-        let is_sooner = |(end, is_cut)| is_told && is_cut && (Some(last)..Some(end)).contains(&excursion.end);
+        let dates = &truth.events.dates;
+        let is_sooner = |(end, is_cut)| {
+            let first = dates.earliest(last, run.end.map_or(end, |it| it.0));
+            is_told && is_cut && (Some(first)..Some(end)).contains(&excursion.end)
+        };
+        let is_right = match run.end {
+            Some((at, true)) => {
+                let (first, last) = dates.of(at).into_inner();
+                let [first, last] = [first, last].map(|it| Some(it.min(by_rule).max(start)));
+                excursion.is_cut && (first..=last).contains(&excursion.end)
+            }
+            _ => excursion.end.map(|end| (end, excursion.is_cut)) == end,
+        };
         ensure!(
-            excursion.end.map(|end| (end, excursion.is_cut)) == end || excursion.is_cut && end.is_some_and(is_sooner),
+            is_right || excursion.is_cut && end.is_some_and(is_sooner),
             "an excursion ends wrongly: {}",
             describe()
         );

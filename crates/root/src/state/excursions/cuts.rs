@@ -67,15 +67,16 @@ impl State {
     /// Where a run ends, if its depot is covered past the end of its rule. That is when the rule was changed, unless the run became an
     /// excursion only afterwards, before the depot heard.
     pub(super) fn cut_by_rule(&self, id: ExcursionId, cursor: Cursor) -> Option<Time> {
-        let Some(rule) = self.catalog.rules.get(id.rule) else { return Some(cursor.time) };
+        let Some(rule) = self.catalog.rules.get(id.rule) else { return Some(self.date_of(id.depot, cursor.time)) };
         rule.ended_at
             .filter(|_| cursor.is_past_end_of(rule.terms))
             .map(|at| at.max(self.excursions.place_of(id).0.start + rule.terms.held_for))
     }
 
-    /// A run that is cut at `end` may have been cut sooner by the end of its rule, though its depot has yet to look back for that.
+    /// The date at which a run ends that is cut at the log time `end`. It may have been cut sooner by the end of its rule,
+    /// though its depot has yet to look back for that.
     pub(super) fn or_by_rule(&self, id: ExcursionId, end: Time) -> Time {
-        let cursor = Cursor { looking_back: None, ..self.cursor(id.depot) };
+        let (cursor, end) = (Cursor { looking_back: None, ..self.cursor(id.depot) }, self.date_of(id.depot, end));
         self.cut_by_rule(id, cursor).map_or(end, |own| own.min(end))
     }
 

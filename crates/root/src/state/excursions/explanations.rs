@@ -73,8 +73,7 @@ impl State {
     /// An open excursion is known to have lasted as far as its depot is covered. Past that, its end may be on its way for a while.
     fn lasted_to(&self, id: ExcursionId) -> Time {
         let (cursor, now) = (self.cursor(id.depot), self.ticked_at.unwrap_or(0));
-        // Log time stays ahead long after a wrong clock. It is the roots that are behind only if the depot's clock and readings say so too.
-        let date = cursor.newest.min(now + 1000 * Time::from(cursor.clock_error)).max(now);
+        let date = crate::state::dating::present(cursor, now);
         let profile = self.catalog.depots[id.depot as usize].sensors[usize::from(id.sensor)].profile();
         let uploaded_to = self.excursions.get(id).and_then(|it| it.uploaded_to).unwrap_or(Time::MIN);
         lasted_to(profile, cursor.time.min(date).max(now - STALE_AFTER), uploaded_to)

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::Act;
-use tiertrack_protocol::timing::STALE_AFTER;
+use tiertrack_protocol::timing::{CLOCK_TOLERANCE, STALE_AFTER};
 use tiertrack_query::{DepotId, ExcursionEvent, RuleId, SensorNo, Time};
 
 use super::{Acknowledgement, ExcursionId};
@@ -115,7 +115,9 @@ impl State {
         let mut sensors = self.catalog.depots[depot as usize].sensors.iter();
         let has_runs = !events.is_empty() || looking_back.is_some() || self.excursions.open_at(depot).next().is_some();
         if has_runs && sensors.any(|it| it.is_retired_by(fleet) && !it.is_retired_by(before.fleet)) {
-            self.record_new(String::new(), self.ticked_at.unwrap_or(at), Act::FleetShown { depot, fleet, at });
+            // If the log is ahead, restored roots take the entry's time for the date of the cut.
+            let time = self.ticked_at.filter(|&now| at <= now + CLOCK_TOLERANCE).unwrap_or(self.date_of(depot, at));
+            self.record_new(String::new(), time, Act::FleetShown { depot, fleet, at });
         }
     }
 }

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tiertrack_archive::{Archive, Compactor, Error, Location, Stored, Upload, Wanted};
+use tiertrack_archive::{Archive, Compactor, Dated, Error, Location, Stored, Upload, Wanted};
 use tiertrack_hub::{ArchiveReply, ArchiveRequest, Recorded};
 use tiertrack_protocol::inquiry::Stretches;
 use tiertrack_protocol::share::Share;
@@ -118,7 +118,9 @@ impl Worker {
                     found.and_then(|it| it.map_err(|error| self.note_failure(&error, "read a depot's log")).ok());
                 ArchiveReply::Fetched { id, answer: answer.unwrap_or(Answer::UNSURE) }
             }
-            ArchiveRequest::Store(uploads) => ArchiveReply::Stored { refused: self.store(uploads).await },
+            ArchiveRequest::Store(uploads, dates) => {
+                ArchiveReply::Stored { refused: self.store(uploads, &dates).await }
+            }
             ArchiveRequest::Moves(mut moves, history, fleet) => {
                 let stored = async {
                     self.fleet.add_homes(self.checked().await?, &history, fleet, &mut moves).await?;
@@ -141,10 +143,10 @@ impl Worker {
     }
 
     /// Tries until it works. Meanwhile the depots wait, with their readings on their own disks.
-    async fn store(&self, uploads: Vec<Upload>) -> Vec<usize> {
+    async fn store(&self, uploads: Vec<Upload>, dates: &[Dated]) -> Vec<usize> {
         let uploads = Arc::from(uploads);
         loop {
-            match self.try_to_store(&uploads).await {
+            match self.try_to_store(&uploads, dates).await {
                 Ok(stored) => {
                     self.bytes.inc_by(stored.bytes);
                     self.unmerged.update(|count| count + 1);
@@ -173,7 +175,7 @@ impl Worker {
         }
     }
 
-    async fn try_to_store(&self, uploads: &Arc<[Upload]>) -> tiertrack_archive::Result<Stored> {
+    async fn try_to_store(&self, uploads: &Arc<[Upload]>, dates: &[Dated]) -> tiertrack_archive::Result<Stored> {
         let began = Instant::now();
         while self.id.borrow().is_none() {
             if began.elapsed() > SECOND_ARCHIVE_OFFER.to_std() + OFFER_ANSWERED_WITHIN {
@@ -184,7 +186,9 @@ impl Worker {
             self.outbox.send(ArchiveReply::Offer(offer)).ok();
             tokio::time::timeout(OFFER_ANSWERED_WITHIN, self.id.clone().wait_for(Option::is_some)).await.ok();
         }
-        let stored = self.checked().await?.store(&self.hub, uploads.clone()).await?;
+        let archive = self.checked().await?;
+        archive.store_dates(dates).await?;
+        let stored = archive.store(&self.hub, uploads.clone()).await?;
         // A share that went away meanwhile may have left the object on this machine's own disk.
         self.checked().await?;
         Ok(stored)

@@ -61,7 +61,7 @@ impl Sources<'_> {
             self.excursions(life, &share, &period).context("cannot get the excursions from the root")?;
         let mut shared = Vec::from_iter(excursions.iter_mut().flatten().filter(|it| it.is_shared));
         let mut doubts = self.selection.doubts(name);
-        doubts.missing = doubts.missing.union(&Ranges::of(doubts.reach, Time::MAX));
+        doubts.missing = doubts.missing.union(&Ranges::of(self.selection.date_of_reach(name, &doubts), Time::MAX));
         let mut figures = Figures::new(period, sensor.limits, share.longest_wait, &doubts.lost.union(&doubts.missing))
             .beside_others(&doubts.beside_others);
 
