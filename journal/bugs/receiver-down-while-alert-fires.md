@@ -8,16 +8,15 @@ service for those ten minutes, nobody ever heard of it.
 **Fix.** The leader also reads Alertmanager's counters of failed and successful notifications. An alert has paged only once it has fired for the whole time with no
 failure counted. While nothing succeeds it waits for as long as that takes.
 
-**Still open.** The counters do not name a receiver. If some notifications fail and others succeed, the broken one may be anybody's, and waiting for it would keep every
-finished alert firing, and paging again, for ever. So an alert then waits for three hours, which is less than Alertmanager's default time between repeats. Behind a proxy that hides
-`/metrics`, only time is left to go by.
-
-**No fix is possible.** Take an Alertmanager with two webhooks, of which one is down, and an alert that is routed to one of them. Whichever is down, its counters, its status and its list of alerts are
+**While only some fail.** The counters do not name a receiver. Take an Alertmanager with two webhooks, of which one is down, and an alert that is routed to one of them. Whichever is down, its counters, its status and its list of alerts are
 the same, since they count by kind of receiver and its log of notifications has no API. In one case the alert has paged, and if it goes on firing it pages again at each `repeat_interval`. In the other it has not, and
-must go on. So any choice is wrong in one of them. Three hours is about the longest wait that pages nobody twice with the default timers. With no `/metrics`, a receiver that is down looks just like one that works.
-[An excursion now fires in that case until someone acknowledges it](../knowing-that-an-alert-paged.md), so this is left only for alarms.
+must go on. So any choice is wrong in one of them.
 
-**Tests.** `an_alert_has_not_paged_while_every_notification_fails`, `an_alert_waits_for_a_receiver_that_is_down_but_not_for_ever_for_someone_elses`.
-It was also tried with a real Alertmanager whose webhook answered 503 for two minutes. Before the fix nobody was paged. After it the page came once, and was then resolved.
+At first an alarm's alert gave up after three hours, about the longest wait that pages nobody twice with the default timers. That chose a missed page over a repeated one. It now goes on, as
+[an excursion's does](../knowing-that-an-alert-paged.md). The objection had been that nobody can acknowledge an alarm, so it would fire for good. But an operator can end it, by mending or removing the receiver,
+and after three hours `undelivered` says so. Behind a proxy that hides `/metrics`, only time is left to go by.
 
-**Cost.** One more request to each Alertmanager every 10 s. A finished alert is resolved up to 10 s later, and up to three hours later while any receiver is failing.
+**Tests.** `an_alert_has_not_paged_while_every_notification_fails`, `an_alert_waits_for_a_receiver_that_is_down`, `an_alert_has_not_paged_while_any_notification_fails_and_operators_are_told_in_the_end`.
+The first fix was also tried with a real Alertmanager whose webhook answered 503 for two minutes. Before it nobody was paged. After it the page came once, and was then resolved. The three hours were not tried with a real one.
+
+**Cost.** One more request to each Alertmanager every 10 s. A finished alert is resolved up to 10 s later. While any receiver keeps failing it is not resolved, and pages again at each `repeat_interval`.

@@ -193,6 +193,8 @@ pub struct Depot<L> {
     twins: moves::Twins,
     answering: Answering,
     releasing: Releasing,
+    /// The link on which it was last told that it is retired, and the restore id of the roots that said so.
+    farewell: Option<(tiertrack_protocol::Conn, u64)>,
     /// The notes that are on their way, by the ids of their messages. Each has any reply, with the restore id of the roots that gave it.
     note_replies: BTreeMap<u64, Option<(u64, Option<tiertrack_protocol::relay::Outcome>)>>,
     /// The roots' last word on claims, with the id of the message that it answers, until the daemon takes it.
@@ -273,6 +275,7 @@ impl<L: Log> Depot<L> {
             twins: Default::default(),
             answering: Answering::default(),
             releasing: Releasing::default(),
+            farewell: None,
             note_replies: BTreeMap::new(),
             heard_claims: None,
             heard_list: None,

@@ -87,6 +87,7 @@ impl<L: Log> Depot<L> {
             }
             HubToDepot::Retired(cursor, warrant) => {
                 self.note_edition(warrant.as_deref());
+                self.farewell = Some((conn, warrant.map_or(self.restore_id(), |it| it.terms.restore_id)));
                 self.retire(now, conn, *cursor)?
             }
             HubToDepot::Warrant(_) => {}

@@ -87,6 +87,8 @@ impl Hub {
             self.relay.lookups.push(lookup);
         } else if !message.is_reply() {
             self.relay_up(to, message.reply(&[]));
+        } else if let Some(conn) = self.retired_link(to) {
+            self.send(conn, &HubToDepot::Relayed(message, signature));
         }
     }
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Extent, Limit, RuleCaption, RuleId, SensorNo, Time};
 
 use crate::Cursor;
+use crate::share::Reach;
 use crate::signing::hash_of;
 
 /// An excursion of one depot: its sensor, its rule and the start that its id has.
@@ -27,6 +28,7 @@ pub struct Entry {
     pub is_before_break: bool,
     /// The newest of its sensor's numbers whose values it may have.
     pub last_told: Option<SensorNo>,
+    pub reach: Option<Reach>,
 }
 
 impl Entry {

@@ -4,7 +4,7 @@
 //! notes in between, and is listed once.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::Time;
+use tiertrack_query::{Millis, Time};
 
 use crate::END_OF_TIME;
 
@@ -47,6 +47,36 @@ impl Acknowledgement {
     }
 }
 
+/// A note as its author gives it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GivenNote {
+    pub by: String,
+    pub at: Time,
+    pub note: String,
+    /// When the list was current that they wrote it from. It answers nothing that has happened since.
+    pub seen_at: Option<Time>,
+}
+
+impl GivenNote {
+    pub fn as_listed(&self) -> Acknowledgement {
+        Acknowledgement { by: self.by.clone(), at: self.at, note: self.note.clone() }
+    }
+
+    /// The time that it is judged by.
+    pub fn counts_at(&self) -> Time {
+        self.seen_at.map_or(self.at, |seen_at| seen_at.max(0).min(self.at))
+    }
+}
+
+/// How a depot showed an excursion to a note's author. The roots may never see it so.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sight {
+    /// How long before the note that was.
+    pub age: Millis,
+    pub was_explained: bool,
+    pub was_over: bool,
+}
+
 /// A note that was made at a depot. It names its excursion in two ways, since the roots may have listed that run under another id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DepotNote {
@@ -59,6 +89,8 @@ pub struct DepotNote {
     /// The log time that the depot had listed up to.
     pub listed_to: Time,
     pub acknowledgement: Acknowledgement,
+    #[serde(default)]
+    pub sight: Sight,
 }
 
 impl DepotNote {
@@ -73,7 +105,9 @@ impl DepotNote {
 
     pub fn is_sound(&self) -> bool {
         self.names().iter().all(|name| name.len() <= LONGEST_NAME)
-            && [self.from, self.to, self.acknowledgement.at].iter().all(|time| (0..END_OF_TIME).contains(time))
+            && [self.from, self.to, self.acknowledgement.at, self.sight.age]
+                .iter()
+                .all(|time| (0..END_OF_TIME).contains(time))
             && Acknowledgement::check_words(&self.acknowledgement.note).is_ok()
     }
 }

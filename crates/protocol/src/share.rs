@@ -33,6 +33,27 @@ pub struct Term {
     pub to: Time,
 }
 
+/// How many of its stay's numbers a run can go on through, on either side of the one that it is listed under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    earlier: u16,
+    later: u16,
+}
+
+impl Reach {
+    pub fn of(numbers: &[SensorNo], own: SensorNo) -> Reach {
+        let earlier = numbers.partition_point(|&no| no < own);
+        Reach { earlier: earlier as u16, later: (numbers.len() - earlier - 1) as u16 }
+    }
+
+    /// Those numbers. Late readings may have given it the values of one that was added since, which is then `last_told`.
+    pub fn within(self, stay: &[SensorNo], own: SensorNo, last_told: Option<SensorNo>) -> &[SensorNo] {
+        let place = stay.partition_point(|&no| no < own);
+        let end = (place + 1 + usize::from(self.later)).max(stay.partition_point(|&no| Some(no) <= last_told));
+        &stay[place.saturating_sub(self.earlier.into())..end.min(stay.len())]
+    }
+}
+
 /// An excursion, as far as it bears on who sees it.
 #[derive(Clone, Copy, Debug)]
 pub struct Run {

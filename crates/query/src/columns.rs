@@ -6,11 +6,13 @@
 //! A sensor keeps the text of a column that is dropped, and has it again if that column comes back. Where the fleet then gives
 //! another, that is a relabel. So no number ever stands for readings that were logged under two texts.
 
+use std::collections::BTreeSet;
+
 use indexmap::{IndexMap, IndexSet};
 
 use crate::condition::Label;
 use crate::sql::Schema;
-use crate::{Catalog, Fleet, FleetDiff, Problems, Profile, SensorNo};
+use crate::{Catalog, DepotId, Fleet, FleetDiff, Problems, Profile, SensorNo};
 
 /// For each sensor.
 const MOST_DROPPED: usize = 16;
@@ -106,6 +108,18 @@ impl Catalog {
             }
         }
         Ok([of_depots, of_sensors])
+    }
+
+    /// The names of the labels that sensors and depots have.
+    pub fn columns(&self) -> BTreeSet<&str> {
+        let names = self.schema.sensor_labels.iter().chain(&self.schema.depot_labels);
+        names.map(String::as_str).filter(|name| !name.is_empty()).collect()
+    }
+
+    /// The name and text of each label that a sensor had in a column that has been dropped.
+    pub fn dropped_labels(&self, depot: DepotId, sensor: SensorNo) -> impl Iterator<Item = (&str, &str)> {
+        let own = self.depots[depot as usize].dropped_labels.iter().find(|it| it.1.binary_search(&sensor).is_ok());
+        own.into_iter().flat_map(|it| &it.0).map(|(name, text)| (&**name, &**text))
     }
 
     fn user_of(&self, label: Label) -> Option<String> {

@@ -41,6 +41,11 @@ impl Relabels {
         self.0.get(usize::from(*sensor)).and_then(Option::as_deref).unwrap_or(std::slice::from_ref(sensor))
     }
 
+    /// The last number of a sensor's stay, which has its present profile.
+    pub fn last(&self, sensor: SensorNo) -> SensorNo {
+        *self.stay(&sensor).last().expect("a sensor is in its own stay")
+    }
+
     /// The newest reading of a sensor's stay, given the `last` of each number.
     pub fn newest(&self, sensor: SensorNo, last: &[Option<Logged>]) -> Option<Numbered> {
         let own = |&sensor: &SensorNo| Some(Numbered { sensor, logged: (*last.get(usize::from(sensor))?)? });

@@ -144,6 +144,12 @@ impl Monitor {
         &from[..from.partition_point(|it| it.sensor == sensor)]
     }
 
+    /// A sensor's, at a log time.
+    pub(crate) fn uploads_every_at(&self, sensor: SensorNo, time: Time) -> Option<Millis> {
+        let former = self.former_waits_of(sensor).iter().find(|it| time <= it.until);
+        former.map_or(self.uploads_every, |it| it.uploads_every)
+    }
+
     /// Whether a sensor had a period at any log time from `from` to `to`.
     pub fn has_period(&self, sensor: SensorNo, from: Time, to: Time) -> bool {
         let later = &self.period_changes[self.period_changes.partition_point(|it| it.1 < from)..];

@@ -182,6 +182,8 @@ pub enum Change {
     Acknowledge {
         ids: Vec<ExcursionId>,
         note: String,
+        /// As in a [`tiertrack_protocol::notes::GivenNote`].
+        seen_at: Option<Time>,
     },
     /// What a root knows to have been revoked, though the history lacks it.
     RevokeAgain(Revocations),

@@ -43,6 +43,8 @@ struct Run {
     /// Whether its value has stood for long enough, for a sensor that has a period. `None` if that turns on just when the
     /// depot heard of a retirement.
     has_stood: Option<bool>,
+    /// Likewise, whether nothing had ended it when the rule began.
+    has_outlasted_since: Option<bool>,
     /// A break came before its depot had looked back, so it stays as it was listed then, if it was.
     was_previewed: bool,
     /// It was over before its rule began, though after the coverage of that time.

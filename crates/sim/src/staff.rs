@@ -8,6 +8,7 @@ use std::io;
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use tiertrack_depot::{FOLLOW_EVERY, Listing, LocalExcursions, NoteError, SideFiles};
+use tiertrack_protocol::notes::GivenNote;
 use tiertrack_query::{DepotId, Extent, SensorNo, Time};
 use tiertrack_root::{Acknowledgement, Excursion, ExcursionId};
 
@@ -88,8 +89,8 @@ impl Site {
 
     pub fn write_note(&mut self, id: &str, given: &Acknowledgement) -> Result<Acknowledgement, NoteError> {
         let (list, process) = self.staff.list.as_mut().zip(self.process.as_mut()).expect("it is running");
-        let files = &mut process.log_mut().side_files;
-        let kept = list.acknowledge(&[id.into()], given, files)?;
+        let (files, Acknowledgement { by, at, note }) = (&mut process.log_mut().side_files, given.clone());
+        let kept = list.acknowledge(&[id.into()], &GivenNote { by, at, note, seen_at: None }, files)?;
         let noted = list.listing().and_then(|all| all.excursions().find(|it| it.id == id)).expect("it took the note");
         let (sensor, rule, start) = (noted.sensor, noted.rule.name.clone(), noted.extent.start);
         let (by, words) = (given.by.clone(), given.note.clone());

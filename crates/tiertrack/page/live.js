@@ -156,7 +156,7 @@ async function pollNodes() {
 
 export async function pollExcursions() {
   const [{ view, rule }, signal, askedAt] = [route(), AbortSignal.timeout(ABANDON_MS), performance.now()];
-  const list = (filter) => get("excursions", { ...filter, limit: MOST_EXCURSIONS, ...(rule && { rule }) }, signal);
+  const list = (filter) => get("excursions", { ...filter, limit: MOST_EXCURSIONS, maintenance: true, ...(rule && { rule }) }, signal);
   const lists = view === "excursions" ? Object.values(SORTS).map(list) : [];
   const [counts, open, answered, over, explained] = await Promise.all([get("excursions/counts", null, signal), ...lists]);
   // A note may have been saved, and the lists fetched again, while this was on its way.

@@ -9,7 +9,7 @@ use tiertrack_protocol::share::{Part, Run, Term};
 use tiertrack_query::{Log, Predicate, RuleCaption, SensorNo, Time, Version};
 
 use super::notes::ByExcursion;
-use super::record::{Record, run_numbers};
+use super::record::Record;
 use super::{LocalExcursion, LocalExcursions};
 use crate::Depot;
 use crate::numbering::Numbering;
@@ -20,6 +20,7 @@ pub struct Listing {
     pub depot: Arc<str>,
     record: Arc<Record>,
     ahead_of_clock: Arc<[LocalExcursion]>,
+    awaiting_a_reading: Arc<[LocalExcursion]>,
     pub(super) notes: Arc<ByExcursion>,
     numbering: Arc<Numbering>,
     /// The versions of the fleet that the log has heard of, each with the log time of that.
@@ -32,14 +33,16 @@ pub struct Listing {
 impl Listing {
     pub(super) fn of<L: Log>(list: &LocalExcursions, depot: &Depot<L>) -> Option<Listing> {
         // The roots have cut all that a retired depot had open.
-        let own = (!depot.config()?.is_retired()).then(|| (list.progress.record.clone(), list.ahead_of_clock.clone()));
-        let (record, ahead_of_clock) = own.unwrap_or_default();
-        let (numbering, restore_id) = (depot.numbering.clone(), depot.restore_id());
+        let own = (!depot.config()?.is_retired())
+            .then(|| (list.progress.record.clone(), list.ahead_of_clock.clone(), list.awaiting_a_reading.clone()));
+        let (record, ahead_of_clock, awaiting_a_reading) = own.unwrap_or_default();
+        let (numbering, restore_id) = (depot.numbering.clone(), depot.roots_for_notes());
         let fleets = depot.log.tip().facts.heard.iter().map(|(at, heard)| (*at, heard.fleet)).collect();
         Some(Listing {
             depot: list.name.clone(),
             record,
             ahead_of_clock,
+            awaiting_a_reading,
             notes: list.notes.all(),
             numbering,
             fleets,
@@ -71,13 +74,18 @@ impl Listing {
     pub fn is_same(&self, other: &Listing) -> bool {
         Arc::ptr_eq(&self.record, &other.record)
             && self.ahead_of_clock == other.ahead_of_clock
+            && self.awaiting_a_reading == other.awaiting_a_reading
             && Arc::ptr_eq(&self.notes, &other.notes)
             && Arc::ptr_eq(&self.numbering, &other.numbering)
     }
 
     /// In no useful order.
     pub fn excursions(&self) -> impl Iterator<Item = &LocalExcursion> {
-        self.record.all().chain(&*self.ahead_of_clock).filter(|it| self.part_of(it).is_some())
+        self.record
+            .all()
+            .chain(&*self.ahead_of_clock)
+            .chain(&*self.awaiting_a_reading)
+            .filter(|it| self.part_of(it).is_some())
     }
 
     /// How much it shows of an excursion.
@@ -86,9 +94,7 @@ impl Listing {
         if self.shown.is_none() || stay.len() == 1 {
             return self.shows(it.sensor).then(|| Part::whole(it.sensor));
         }
-        let rules = layout.monitors.iter().map(|it| it.rule).filter(|&id| layout.site.rule(id) == Some(&it.rule));
-        let numbers = rules.map(|rule| run_numbers(&self.numbering, rule, &it.sensor));
-        let numbers = numbers.max_by_key(|it| it.len()).unwrap_or(stay);
+        let numbers = it.reach.map_or(stay, |reach| reach.within(stay, it.sensor, it.last_told));
         let heard_at =
             |version| self.fleets.iter().rev().take_while(|it| it.1 >= version).last().map_or(Time::MAX, |it| it.0);
         let terms = Vec::from_iter(numbers.iter().map(|&sensor| {
@@ -102,6 +108,12 @@ impl Listing {
     /// Those that were made here, oldest first.
     pub fn notes_on(&self, id: &str) -> impl Iterator<Item = &Acknowledgement> {
         self.notes.get(id).into_iter().flatten().map(|kept| &kept.note.acknowledgement)
+    }
+
+    /// Whether it has a note that was made here, and still counts.
+    pub fn is_acknowledged(&self, it: &LocalExcursion) -> bool {
+        let mut sights = self.notes.get(&it.id).into_iter().flatten().flat_map(|kept| kept.sights());
+        sights.any(|(listed_to, sight)| it.is_no_worse_than(listed_to, sight))
     }
 
     /// How many notes on the excursions that it shows the roots have yet to take.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Now;
-use tiertrack_protocol::notes::{Acknowledgement, DepotNote};
+use tiertrack_protocol::notes::{Acknowledgement, DepotNote, GivenNote, Sight};
 use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Floor, Follower, Log, Millis, RuleId, Time, Tip, is_gone};
 use xxhash_rust::xxh3::xxh3_64;
@@ -79,6 +79,7 @@ pub struct LocalExcursions {
     progress: Progress,
     follower: Option<Follower>,
     ahead_of_clock: Arc<[LocalExcursion]>,
+    awaiting_a_reading: Arc<[LocalExcursion]>,
     /// The last that was whole and up to date.
     listing: Option<Listing>,
     notes: Notes,
@@ -101,6 +102,7 @@ impl LocalExcursions {
             progress,
             follower: None,
             ahead_of_clock: Arc::default(),
+            awaiting_a_reading: Arc::default(),
             listing: None,
             notes: Notes::open(files)?,
             comparing: Comparing::default(),
@@ -122,6 +124,7 @@ impl LocalExcursions {
             if depot.follow_pending().is_ok() {
                 self.ahead_of_clock = self.progress.record.ahead_of_clock((&self.name, depot), follower, now).into();
             }
+            self.awaiting_a_reading = self.progress.record.awaiting_a_reading((&self.name, depot), follower).into();
             self.listing = Listing::of(self, depot);
             self.fetch_beginnings(depot, now);
             self.save_if_due(files);
@@ -133,7 +136,7 @@ impl LocalExcursions {
     pub fn acknowledge(
         &mut self,
         ids: &[String],
-        given: &Acknowledgement,
+        given: &GivenNote,
         files: &mut dyn SideFiles,
     ) -> Result<Acknowledgement, NoteError> {
         let note_for = |id: &String| {
@@ -146,13 +149,18 @@ impl LocalExcursions {
                 from: it.extent.start,
                 to: it.extent.end.unwrap_or(given.at),
                 listed_to: self.progress.place.map_or(it.listed_at, |place| place.0),
-                acknowledgement: given.clone(),
+                acknowledgement: given.as_listed(),
+                sight: Sight {
+                    age: given.at - given.counts_at(),
+                    was_explained: it.is_explained,
+                    was_over: it.extent.end.is_some(),
+                },
             })
         };
         let notes = ids.iter().map(|id| note_for(id).ok_or_else(|| NoteError::Unknown(id.clone())));
         let kept = self.notes.add(notes.collect::<Result<_, _>>()?, files)?;
         self.listing.iter_mut().for_each(|listing| listing.notes = self.notes.all());
-        Ok(kept.unwrap_or_else(|| given.clone()))
+        Ok(kept.unwrap_or_else(|| given.as_listed()))
     }
 
     fn follow<L: Log>(&mut self, depot: &mut Depot<L>, now: Now) -> io::Result<bool> {

@@ -8,7 +8,9 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::notes::{Acknowledgement, DepotNote};
+use tiertrack_protocol::Conn;
+use tiertrack_protocol::message::DepotToHub;
+use tiertrack_protocol::notes::{Acknowledgement, DepotNote, Sight};
 use tiertrack_protocol::relay::{Body, Outcome, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::RELAY_TIMEOUT;
@@ -44,6 +46,14 @@ pub(super) struct Kept {
     pub note: DepotNote,
     /// The restore id of the roots that have it.
     pub taken_by: Option<u64>,
+    /// The `listed_to` and `sight` with which its words were last given again.
+    said_again: Option<(Time, Sight)>,
+}
+
+impl Kept {
+    pub fn sights(&self) -> impl Iterator<Item = (Time, Sight)> {
+        self.said_again.into_iter().chain([(self.note.listed_to, self.note.sight)])
+    }
 }
 
 /// Each one's are oldest first.
@@ -93,7 +103,10 @@ impl Notes {
             if let Some(limit) = given.lacks_room(earlier()).filter(|_| repeat.is_none()) {
                 return Err(NoteError::NoRoom(format!("excursion {} already has {limit}", note.excursion)));
             }
-            own.extend(repeat.is_none().then_some(Kept { note, taken_by: None }));
+            match own.iter_mut().find(|kept| kept.note.acknowledgement.repeats(given)) {
+                Some(kept) => kept.said_again = Some((note.listed_to, note.sight)),
+                None => own.push(Kept { note, taken_by: None, said_again: None }),
+            }
             repeats.push(repeat);
         }
         if repeats.contains(&None) {
@@ -109,14 +122,17 @@ impl Notes {
             }
             save(&all, files)?;
             self.attempts.retain(|(id, _), _| all.contains_key(id));
-            self.all = all.into();
+        } else {
+            // Failing this, the siren only sounds again after a restart.
+            save(&all, files).ok();
         }
+        self.all = all.into();
         Ok(repeats.into_iter().next().flatten())
     }
 
     /// Takes the roots' replies, and sends what is due.
     pub fn send<L: Log>(&mut self, depot: &mut Depot<L>, mono: Mono, files: &mut dyn SideFiles) {
-        let (roots, replies) = (depot.restore_id(), std::mem::take(&mut depot.note_replies));
+        let (roots, replies) = (depot.roots_for_notes(), std::mem::take(&mut depot.note_replies));
         let mut is_changed = false;
         for ((id, place), attempt) in &mut self.attempts {
             let Some(&(by, outcome)) = attempt.awaited.and_then(|id| replies.get(&id)?.as_ref()) else { continue };
@@ -131,9 +147,8 @@ impl Notes {
         }
         // Failing this, they are only sent once more.
         is_changed.then(|| save(&self.all, files).ok());
-        if !depot.session.as_ref().is_some_and(|session| session.is_current()) {
-            return self.attempts.clear();
-        }
+        let is_current = depot.session.as_ref().is_none_or(|session| session.is_current());
+        let Some(conn) = depot.link_for_notes().filter(|_| is_current) else { return self.attempts.clear() };
         self.attempts.retain(|(id, place), _| self.all[id][*place].taken_by != Some(roots));
         let awaited = self.attempts.values().filter(|it| mono < it.again_at).filter_map(|it| it.awaited);
         depot.note_replies.extend(awaited.map(|id| (id, None)));
@@ -149,7 +164,8 @@ impl Notes {
                 depot.note_replies.insert(id, None);
                 let logged_to = earlier.map(|it| it.logged_to).or(depot.log.last_time()).unwrap_or(0);
                 let note = DepotNote { listed_to: kept.note.listed_to.max(logged_to), ..kept.note.clone() };
-                depot.send_relayed(mono, Relayed { peer: 0, id, body: Body::Note(note.into()) });
+                let message = DepotToHub::Relayed(Relayed { peer: 0, id, body: Body::Note(note.into()) });
+                depot.parents.send(mono, conn, message, &mut depot.out);
                 self.attempts
                     .insert(key, Attempt { awaited: Some(id), again_at: mono + RELAY_TIMEOUT, failures, logged_to });
             }
@@ -162,10 +178,21 @@ fn save(all: &ByExcursion, files: &mut dyn SideFiles) -> io::Result<()> {
 }
 
 impl<L: Log> Depot<L> {
+    /// A retired depot has no session once its readings have counted, and needs none for its notes.
+    fn link_for_notes(&self) -> Option<Conn> {
+        self.session.as_ref().map(|it| it.conn).or(self.farewell.map(|it| it.0).filter(|&it| self.parents.has(it)))
+    }
+
+    /// The restore id of the roots that must have them.
+    pub(super) fn roots_for_notes(&self) -> u64 {
+        let is_retired = self.session.is_none() && self.config().is_some_and(|it| it.is_retired());
+        self.farewell.filter(|_| is_retired).map_or(self.restore_id(), |it| it.1)
+    }
+
     /// Keeps a message for [`Notes::send`], and says so, if it is the reply to a note.
-    pub(crate) fn hear_of_note(&mut self, message: &Relayed) -> bool {
-        let (roots, Body::Reply(runs)) = (self.restore_id(), &message.body) else { return false };
-        let reply = (roots, runs.first().map(|run| run.0));
+    pub(crate) fn hear_of_note(&mut self, conn: Conn, message: &Relayed) -> bool {
+        let (Body::Reply(runs), true) = (&message.body, self.link_for_notes() == Some(conn)) else { return false };
+        let reply = (self.roots_for_notes(), runs.first().map(|run| run.0));
         self.note_replies.get_mut(&message.id).map(|awaited| *awaited = Some(reply)).is_some()
     }
 }

@@ -2,12 +2,15 @@
 
 mod adopting;
 mod ahead;
+mod edited;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::lists::Key;
+use tiertrack_protocol::notes::Sight;
+use tiertrack_protocol::share::Reach;
 use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_query::{
     ExcursionEvent, Extent, Extremes, Limit, Log, RuleCaption, RuleId, RunEnd, Sensor, SensorNo, Stage, Time, Tip,
@@ -39,6 +42,10 @@ pub struct LocalExcursion {
     reshaped_at: Time,
     /// The newest of its sensor's numbers whose values the roots say that it may have.
     pub(super) last_told: Option<SensorNo>,
+    /// It outlives its rule.
+    pub(super) reach: Option<Reach>,
+    /// The log time of the last late readings that opened it again, or moved its start out of a spell.
+    renewed_at: Option<Time>,
     /// How often its run had been listed before, under rules of the same name.
     ordinal: u32,
     /// The log's last break when it was listed. No run goes on across one.
@@ -54,9 +61,22 @@ pub struct LocalExcursion {
 }
 
 impl LocalExcursion {
+    /// Than the author of a note saw it, when the list had reached a log time.
+    pub(super) fn is_no_worse_than(&self, listed_to: Time, sight: Sight) -> bool {
+        let looked_well = sight.was_explained || sight.was_over && self.extent.end.is_none();
+        let is_recent = Some(listed_to - sight.age) >= self.renewed_at.max(self.extent.explained_until);
+        self.is_explained || is_recent && !looked_well
+    }
+
     /// For an event at this log time.
     fn reshape(&mut self, at: Time, extent: Extent) {
         let old = self.entry(None).essence();
+        // News of a spell is dated by when it is read, which after a restart may be later than a note.
+        let has_lost_explanation =
+            extent.start < self.extent.start && self.extent.is_explained(at) && !extent.is_explained(at);
+        if !self.is_interrupted && (has_lost_explanation || self.extent.end.is_some() && extent.end.is_none()) {
+            self.renewed_at = self.renewed_at.max(Some(at));
+        }
         self.extent = extent;
         if self.entry(None).essence() != old {
             self.reshaped_at = self.reshaped_at.max(at);
@@ -242,6 +262,8 @@ impl Record {
             changed_at: at,
             reshaped_at: at,
             last_told: None,
+            reach: None,
+            renewed_at: None,
             is_explained: false,
             may_repeat: false,
             is_interrupted: false,
@@ -281,7 +303,7 @@ impl Record {
         let site = &depot.numbering.layout.site;
         let lasted_to = |sensor: SensorNo| {
             let last = depot.numbering.relabels.newest(sensor, &tip.last);
-            let entry = depot.numbering.layout.sensors.get(usize::from(last.map_or(sensor, |it| it.sensor)));
+            let entry = depot.numbering.layout.sensors.get(usize::from(depot.numbering.relabels.last(sensor)));
             let profile = entry.map(Sensor::profile).unwrap_or_default();
             lasted_to(profile, time.min(date), last.map_or(Time::MIN, |it| it.time.min(time)))
         };
@@ -297,10 +319,21 @@ impl Record {
             let rule = caption.unwrap_or(&old.rule);
             // Restored roots may lack a rule until a hub gives it back.
             let is_interrupted = old.is_interrupted || caption.is_none();
-            ((extent, is_explained, is_interrupted, rule)
-                != (old.extent, old.is_explained, old.is_interrupted, &old.rule))
+            let reach = caption.map(|_| Reach::of(run_numbers(&depot.numbering, key.1, &key.0), key.0)).or(old.reach);
+            ((extent, is_explained, is_interrupted, reach, rule)
+                != (old.extent, old.is_explained, old.is_interrupted, old.reach, &old.rule))
                 .then(|| {
-                    (key, LocalExcursion { extent, is_explained, is_interrupted, rule: rule.clone(), ..old.clone() })
+                    (
+                        key,
+                        LocalExcursion {
+                            extent,
+                            is_explained,
+                            is_interrupted,
+                            reach,
+                            rule: rule.clone(),
+                            ..old.clone()
+                        },
+                    )
                 })
         };
         let changed = Vec::from_iter(record.0.iter().filter_map(reviewed));

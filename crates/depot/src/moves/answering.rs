@@ -49,7 +49,7 @@ struct Unconfirmed {
 
 impl<L: Log> Depot<L> {
     pub(crate) fn hear_relayed(&mut self, now: Now, conn: Conn, message: Relayed) {
-        if self.session.as_ref().is_none_or(|session| session.conn != conn) || self.hear_of_note(&message) {
+        if self.hear_of_note(conn, &message) || self.session.as_ref().is_none_or(|session| session.conn != conn) {
             return;
         }
         if let Body::Listed(difference) = message.body {

@@ -34,6 +34,7 @@ pub(crate) enum LinkIndex {
     Returning,
     UntoldWithdrawal,
     LastWords,
+    Retired,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,7 +58,18 @@ impl Indexable for DepotLink {
     type Index = LinkIndex;
     const INDEXES: &[LinkIndex] = {
         use LinkIndex::*;
-        &[ExpiresAt, RetryAt, CalledAt, PromptedAt, StrandedUntil, ReportedIn, Returning, UntoldWithdrawal, LastWords]
+        &[
+            ExpiresAt,
+            RetryAt,
+            CalledAt,
+            PromptedAt,
+            StrandedUntil,
+            ReportedIn,
+            Returning,
+            UntoldWithdrawal,
+            LastWords,
+            Retired,
+        ]
     };
 
     fn name(&self) -> &str {
@@ -81,6 +93,7 @@ impl Indexable for DepotLink {
             }
             LinkIndex::UntoldWithdrawal => application.has_untold_withdrawal(),
             LinkIndex::LastWords => matches!(self.retired, Some((_, Some(_)))),
+            LinkIndex::Retired => self.retired_as().is_some(),
         };
         is_in.then_some(Mono::ZERO)
     }

@@ -5,6 +5,7 @@ use super::{DepotLink, Hello, Stage};
 use crate::Hub;
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::message::{DepotToHub, HubToDepot, Need};
+use tiertrack_protocol::relay::Body;
 use tiertrack_protocol::validate::Fault;
 
 impl Hub {
@@ -113,7 +114,8 @@ impl Hub {
                 link.depot().into_iter().for_each(|it| self.hear_pending(it, id, &list))
             }
             (DepotToHub::Relayed(message), _) => {
-                link.depot().into_iter().for_each(|it| self.relay_up(it, message.clone()))
+                let retired = link.retired_as().filter(|_| matches!(message.body, Body::Note(_)));
+                retired.or(link.depot()).into_iter().for_each(|it| self.relay_up(it, message.clone()))
             }
             (DepotToHub::Legend(legend), _) => self.hear_legend(conn, legend)?,
             (DepotToHub::ForArchive(supplied), _) => self.hear_supplied(conn, supplied)?,

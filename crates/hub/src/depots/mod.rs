@@ -78,6 +78,10 @@ struct Hello {
 }
 
 impl DepotLink {
+    fn retired_as(&self) -> Option<DepotId> {
+        self.retired.filter(|_| self.stage() == Stage::Unknown).map(|it| it.0)
+    }
+
     pub fn name(&self) -> &str {
         &self.peer.name
     }

@@ -14,6 +14,7 @@ use super::{DepotLink, MOST_LINKS, Stage};
 use crate::Hub;
 use crate::indexed::ALL_TIME;
 use crate::uplink::schedule::Burst;
+use tiertrack_protocol::Conn;
 use tiertrack_protocol::message::{
     Applicant, HubToDepot, HubToRoot, Need, Place, Presence, ProcessId, Request, Standby, Verdict, tag,
 };
@@ -165,10 +166,18 @@ impl Hub {
         for conn in self.links.find(LinkIndex::LastWords, ALL_TIME) {
             let link = self.links.get_mut(&conn).expect("it was there a moment ago");
             let is_free = || self.stream.is_some() && self.uplink.is_free();
-            if let Some((depot, Some(time))) = link.retired.take_if(|it| it.1.is_some() && is_free()) {
-                self.uplink.send(&HubToRoot::LoggedTo(depot, time), &mut self.out);
+            if let Some((depot, logged_to)) = &mut link.retired
+                && let Some(time) = logged_to.take_if(|_| is_free())
+            {
+                self.uplink.send(&HubToRoot::LoggedTo(*depot, time), &mut self.out);
             }
         }
+    }
+
+    /// The link on which a depot has been told that it is retired. It still carries that depot's notes.
+    pub(crate) fn retired_link(&mut self, depot: DepotId) -> Option<Conn> {
+        let all = self.links.find(LinkIndex::Retired, ALL_TIME);
+        all.into_iter().find(|conn| self.links[conn].retired_as() == Some(depot))
     }
 
     /// Takes the root's word on a depot.

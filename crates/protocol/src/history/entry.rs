@@ -87,6 +87,7 @@ pub enum Act {
         /// As the audit log has them.
         titles: String,
         note: String,
+        seen_at: Option<Time>,
     },
     /// An order about a depot's pending readings, as the audit log has it.
     Settled {

@@ -412,8 +412,12 @@ impl Run {
     /// If it is an excursion once the log has reached `time` without ending it, the log time that shows it to be one.
     fn confirmed_at(&self, monitor: &Monitor, sensor: SensorNo, time: Time) -> Option<Time> {
         let (held_for, deadline) = (monitor.terms.held_for, self.deadline(monitor, sensor));
-        if self.last.time - self.first.time >= held_for && self.is_covered(monitor) {
+        let (is_long, began_at) = (self.last.time - self.first.time >= held_for, monitor.terms.since.map(|it| it + 1));
+        if is_long && self.is_covered(monitor) {
             Some(self.last.logged_at)
+        } else if let Some(at) = began_at.filter(|&at| is_long && monitor.uploads_every_at(sensor, at).is_some()) {
+            // A logger's run is going on until its next upload, which may be hours after the rule's start.
+            (at <= time).then_some(at)
         } else {
             (deadline <= time && monitor.has_period(sensor, deadline, time))
                 .then_some(deadline.max(self.last.logged_at))

@@ -70,7 +70,12 @@ fn by_definition(history: &History, monitor: &Monitor, floor: Floor, time: Time)
             let is_left_standing =
                 |&at: &usize| own.get(at + 1).map_or(time >= due(at), |next| next.logged_at > due(at));
             let has_stood = end.is_some_and(shows_it) || run.iter().any(is_left_standing);
-            if shows_it(&last) || monitor.is_periodic && has_stood {
+            let goes_on_after = |since| end.map_or(time > since, |end| end.logged_at > since + 1);
+            let awaited_upload = monitor.uploads_every.and(monitor.terms.since).is_some_and(goes_on_after);
+            if shows_it(&last)
+                || awaited_upload && last.time - first.time >= held_for
+                || monitor.is_periodic && has_stood
+            {
                 let extremes = run.iter().map(|&at| Extremes::of(own[at].value)).reduce(Extremes::merge).unwrap();
                 found.insert((sensor, first.time), (end.map(|end| end.time), extremes));
             }
@@ -277,4 +282,17 @@ fn a_new_rule_reads_no_late_reading_from_before_a_break() {
     [10_100, 20_000, 30_000].into_iter().for_each(|time| log.append(time, 1, &[at(time)]).unwrap());
     let events = backfill(&log, &catalog.monitors(0), Floor { logged_at: 10_000, time: -1 }, 30_000, STRETCH);
     assert_eq!(events[0].stage, Stage::Confirmed(10_100));
+}
+
+#[test]
+fn a_new_rule_confirms_a_loggers_run_that_is_long_enough_without_waiting_for_its_next_upload() {
+    for is_periodic in [false, true] {
+        let mut catalog = catalog();
+        catalog.put_rule("r", &rule("value > 0", "5s"), 60_000).unwrap();
+        let mut monitor = catalog.compiler().layout(0).monitors.remove(0);
+        (monitor.is_periodic, monitor.uploads_every) = (is_periodic, Some(3_600_000));
+        let (since, uploaded) = (monitor.terms.since.unwrap(), |time| Logged { logged_at: 9000, time, value: 1000 });
+        let confirms = |last, time| monitor.confirms(0, (uploaded(1000), uploaded(last)), time);
+        assert_eq!([confirms(6000, since + 1), confirms(5999, since + 1), confirms(6000, since)], [true, false, false]);
+    }
 }

@@ -5,16 +5,19 @@
 
 use tiertrack_query::{Catalog, Coverage, DepotId, Fleet, FleetDiff, HubId, LONGEST_FOR, Problems, Time};
 
-use crate::{Acknowledgement, Change, Outcome, State};
+use crate::{Change, Outcome, State};
 use tiertrack_protocol::Role;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::{Act, Entry};
+use tiertrack_protocol::notes::GivenNote;
 use tiertrack_protocol::timing::RULE_NOTICE;
 
 impl State {
     pub(super) fn administer(&mut self, who: String, time: Time, change: Change) -> Outcome {
         match change {
-            Change::Acknowledge { ids, note } => self.acknowledge(&ids, Acknowledgement { by: who, at: time, note }),
+            Change::Acknowledge { ids, note, seen_at } => {
+                self.acknowledge(&ids, GivenNote { by: who, at: time, note, seen_at })
+            }
             Change::Maintain(change) => self.maintain(who, time, change),
             Change::Maintenance(change) => self.change_maintenance(who, time, change),
             Change::CallItARestore => self.call_it_a_restore(who, time),
@@ -61,8 +64,12 @@ impl State {
             Act::LetGo { depot, covered_to } => return self.owe(depot, covered_to, entry.time),
             Act::Maintenance(change) => return drop(self.change_maintenance(entry.who, entry.time, change)),
             Act::Released { depot, release } => return self.recall_release(depot, release),
-            Act::Acknowledged { excursions, titles, note } => {
-                return self.recall_note(excursions, &titles, Acknowledgement { by: entry.who, at: entry.time, note });
+            Act::Acknowledged { excursions, titles, note, seen_at } => {
+                return self.recall_note(
+                    excursions,
+                    &titles,
+                    GivenNote { by: entry.who, at: entry.time, note, seen_at },
+                );
             }
             Act::Settled { depot, what, is_written_off } => {
                 return self.settle(depot, is_written_off, AuditEntry { time: entry.time, who: entry.who, what });
@@ -224,6 +231,7 @@ impl State {
         }
         if is_new_fleet {
             self.timeline.fleet_changed(self.catalog.version, time);
+            self.timeline.columns_changed(&before.columns(), &self.catalog.columns(), time);
             self.follow_retirements(before);
             for hub in (0..before.hubs.len() as HubId).filter(|&hub| !before.hubs[hub as usize].retired) {
                 if self.catalog.hubs[hub as usize].retired {

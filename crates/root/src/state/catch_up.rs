@@ -10,13 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::AuditEntry;
+use tiertrack_protocol::notes::GivenNote;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_query::{DepotId, Time};
 
 use super::State;
 use super::excursions::RecalledNotes;
 use super::last_reports::LastReport;
-use crate::{Acknowledgement, Change, Command, Outcome};
+use crate::{Change, Command, Outcome};
 
 /// Rows are current this long after their depots are. One that is still held was held before, and for good.
 const ROWS_WAIT: Duration = Duration::from_secs(30);
@@ -76,10 +77,10 @@ impl State {
             Command::Vetted { token, tried_on, .. } => self.objection(token, *tried_on).is_none(),
             _ => true,
         };
-        if let Command::Admin { who, time, change: Change::Acknowledge { ids, note } } = command.inner()
+        if let Command::Admin { who, time, change: Change::Acknowledge { ids, note, seen_at } } = command.inner()
             && is_allowed
         {
-            let given = Acknowledgement { by: who.clone(), at: *time, note: note.clone() };
+            let given = GivenNote { by: who.clone(), at: *time, note: note.clone(), seen_at: *seen_at };
             self.catch_up.acknowledgements.push((ids.clone(), given));
             return self.pass_over();
         }

@@ -193,7 +193,7 @@ impl State {
         let (old, is_retired) = (self.cursor(id), self.is_to_be_let_go(id));
         let per_depot = self.depots[id as usize].reported.per_depot.iter().map(|(key, _)| (key, None)).collect();
         self.move_depot(id, if is_retired { old } else { old.after_break() }, &per_depot);
-        self.cut_excursions(id, old.time);
+        self.cut_excursions(id, old.time, is_retired);
         let depot = &mut self.depots[id as usize];
         (depot.breaks_at, depot.values_asked) = (None, None);
         if is_retired {

@@ -17,11 +17,13 @@ mod explanations;
 mod look_back_tests;
 mod maintenance;
 mod merging;
+mod other_versions;
 mod owed;
 mod owners;
 #[cfg(test)]
 mod paging_tests;
 mod recalled;
+mod suspended;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref};
@@ -38,6 +40,7 @@ use self::merging::BySensor;
 use self::owed::AlertHistory;
 pub use self::owed::{OwedPage, Pages};
 pub(super) use self::recalled::RecalledNotes;
+use self::suspended::Suspended;
 use super::fair_shares::Excess;
 use super::overlaps::Repeat;
 use super::paging::Outbox;
@@ -46,6 +49,7 @@ use tiertrack_protocol::Cursor;
 pub use tiertrack_protocol::maintenance::{Maintenance, MaintenanceWindow};
 pub use tiertrack_protocol::notes::Acknowledgement;
 use tiertrack_protocol::notes::DepotNote;
+use tiertrack_protocol::share::Reach;
 use tiertrack_protocol::time::Mono;
 pub use tiertrack_query::RuleCaption;
 
@@ -100,6 +104,15 @@ pub struct Excursion {
     /// Late readings may have split its run. The last part had lasted its `for` by this time, so no cut ends it sooner.
     #[serde(default)]
     reaches_to: Option<Time>,
+    /// By a note's time, the earlier one at which its author saw this. It is `None` if they saw no cause for alarm, and there is one.
+    #[serde(default)]
+    notes_seen_at: Box<[(Time, Option<Time>)]>,
+    /// Another version of its rule was in force for its run, and explains it no further than this.
+    explained_at_most: Option<Time>,
+    /// The later version of its rule that was in force for all of its run, and gives it its severity.
+    pages_as: Option<RuleId>,
+    /// Once its rule has left the catalog, unless that let its run go through the whole stay.
+    reach: Option<Reach>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -167,6 +180,9 @@ pub struct ExcursionRecord {
     /// For each rule that has listed any, a digest of all that it says but its length. Rules that share one have the same runs.
     #[serde(default)]
     conditions: Shared<BTreeMap<RuleId, u64>>,
+    /// What each retired depot had open when it was let go.
+    #[serde(default)]
+    suspended: Shared<BTreeMap<DepotId, Suspended>>,
     /// It is made when it is first needed.
     #[serde(skip)]
     by_sensor: OnceLock<BySensor>,
@@ -179,6 +195,11 @@ impl ExcursionRecord {
 
     pub fn rule(&self, id: RuleId) -> &RuleCaption {
         &self.rules[&id]
+    }
+
+    /// The version of its rule that an excursion has its severity from.
+    pub fn rule_that_pages(&self, id: ExcursionId) -> &RuleCaption {
+        self.rule(self.get(id).and_then(|it| it.pages_as).unwrap_or(id.rule))
     }
 
     pub fn place_of(&self, id: ExcursionId) -> ListPlace {
@@ -298,6 +319,7 @@ impl State {
 
     /// Applies the events of a report that has just moved a depot's cursor on from `before`.
     pub(super) fn take_excursions(&mut self, depot: DepotId, before: Cursor, events: &[ExcursionEvent]) {
+        let resumed = self.resume_excursions(depot, before);
         let own = (depot, 0, 0)..=(depot, SensorNo::MAX, RuleId::MAX);
         let sensors = &self.catalog.depots[depot as usize].sensors;
         let followed = self.excursions.open.range(own.clone()).map(|it| it.0.1);
@@ -316,11 +338,12 @@ impl State {
             self.review_repeats((depot, &relabels), ended_repeats);
             self.cut_as_of_report(report, events);
         }
-        self.attach_unmatched_notes(depot, events);
+        self.suspend_again(depot, resumed);
         events.iter().for_each(|event| self.note_number(report, event));
         self.note_retirements_shown(depot, before);
         self.note_ends_in_look_back(depot);
         self.expire_explanations(self.cursor(depot).time);
+        self.attach_unmatched_notes(depot, events);
     }
 
     /// The same as [`State::list_excursion`] for one that is over. A later run under its rule may be open already.
@@ -349,15 +372,6 @@ impl State {
         record.raise_alert(&self.catalog, id);
     }
 
-    /// Ends every excursion at a depot that has broken or left the fleet.
-    pub(super) fn cut_excursions(&mut self, depot: DepotId, end: Time) {
-        self.excursions.take_repeats(depot);
-        for id in Vec::from_iter(self.excursions.open_at(depot)) {
-            let own = if self.is_as_release_0_4 { end } else { self.or_by_rule(id, end) };
-            self.excursions.end(id, own, true, self.ticked_at.unwrap_or(end));
-        }
-    }
-
     /// Call after a change of rules, and before layouts are revised, since they lose the rules that this forgets.
     pub(super) fn follow_rules(&mut self) {
         let (depots, index, version) = (&self.depots, &self.index, self.catalog.version);
@@ -369,7 +383,9 @@ impl State {
             !depots[id as usize].reported.cursor.is_past_end_of(terms) && (has_left(id) || may_have(id, terms))
         };
         self.catalog.rules.all().for_each(|(id, rule)| self.excursions.note_condition(id, rule));
+        let before = self.catalog.rules.clone();
         self.catalog.retire_rules(owes, has_left);
+        self.keep_reaches(&before);
         for (id, rule) in self.catalog.rules.in_force() {
             self.excursions.rules.entry(id).and_modify(|caption| {
                 (caption.unit, caption.severity) = (rule.text.unit.clone(), rule.text.severity.clone())
@@ -441,7 +457,7 @@ mod tests {
         }
         (1..6).for_each(|no| record.end(id(no), no * PAGE, false, 0));
         let note = Arc::new(Acknowledgement { by: "ann".into(), at: 0, note: "seen".into() });
-        [1, 4, 4].into_iter().for_each(|no| record.add_note(id(no), note.clone()));
+        [1, 4, 4].into_iter().for_each(|no| record.add_note(id(no), note.clone(), 0));
         record.keep_newest(3);
         let listed = |before, only| Vec::from_iter(record.newest_first(before, only).map(|(id, _)| id.sensor));
         assert_eq!((listed(None, false), listed(None, true)), (vec![5, 4, 3, 0], vec![5, 3, 0]));

@@ -50,7 +50,7 @@ impl ExcursionRecord {
         taken
     }
 
-    fn hold(&mut self, id: ExcursionId, repeat: Repeat) {
+    pub(super) fn hold(&mut self, id: ExcursionId, repeat: Repeat) {
         self.repeats.insert((id.depot, id.sensor, id.rule), repeat);
     }
 }
@@ -71,13 +71,17 @@ impl State {
         self.twins(id, self.is_previewed(id.depot, id.rule)).map(|it| it.1).collect()
     }
 
+    pub(super) fn twins_of(&self, id: ExcursionId) -> impl Iterator<Item = ExcursionId> {
+        self.twins(id, self.is_previewed(id.depot, id.rule)).map(|it| it.0)
+    }
+
     /// Until its depot has looked back, a run may have begun sooner than it says.
     fn is_previewed(&self, depot: DepotId, rule: RuleId) -> bool {
         self.catalog.rules.get(rule).is_some_and(|it| it.terms.born > self.cursor(depot).looked_back())
     }
 
-    /// The rules and ends of those. If the run `may_be_older`, also of any that its start is within.
-    fn twins(&self, id: ExcursionId, may_be_older: bool) -> impl Iterator<Item = (RuleId, Option<(Time, bool)>)> {
+    /// The ids and ends of those. If the run `may_be_older`, also of any that its start is within.
+    fn twins(&self, id: ExcursionId, may_be_older: bool) -> impl Iterator<Item = (ExcursionId, Option<(Time, bool)>)> {
         let name = self.catalog.rules.get(id.rule).map(|rule| &rule.name);
         let twins = self
             .namesakes(id)
@@ -89,7 +93,7 @@ impl State {
             self.namesakes(id).flat_map(|id| self.excursions.around(id, name, self.cursor(id.depot).broke_at))
         });
         let twins = twins.chain(around.filter_map(|id| Some((id, self.excursions.get(id)?))));
-        twins.map(|(id, twin)| (id.rule, twin.end.map(|end| (end, twin.is_cut))))
+        twins.map(|(id, twin)| (id, twin.end.map(|end| (end, twin.is_cut))))
     }
 
     /// Takes a run that has just been confirmed. [`State::review_repeats`] must follow.
@@ -133,9 +137,9 @@ impl State {
 
     /// Lists a run that is over, unless it is listed just so under another rule of its name.
     pub(super) fn list_unless_repeat(&mut self, (id, repeat, end, is_cut): EndedRepeat) {
-        if !self.ends_of_twins(repeat.place(id)).contains(&Some((end, is_cut)))
-            && (is_cut || !self.merge_repeat(id, repeat, RunEnd::At(end)))
-        {
+        if self.ends_of_twins(repeat.place(id)).contains(&Some((end, is_cut))) {
+            self.page_twins_as(repeat.place(id), repeat.explained_until, end);
+        } else if is_cut || !self.merge_repeat(id, repeat, RunEnd::At(end)) {
             self.list_ended_excursion(id, repeat, end, is_cut);
         }
     }
@@ -146,7 +150,7 @@ impl State {
         let is_previewed = |rule| self.is_previewed(id.depot, rule);
         let is_proof = |rule| !is_previewed(rule) || is_previewed(id.rule) || self.is_as_release_0_4;
         let mut twins = self.twins(id, is_previewed(id.rule));
-        twins.any(|(rule, ending)| is_proof(rule) && ending.is_none_or(|(own, is_cut)| is_cut && own >= end))
+        twins.any(|(twin, ending)| is_proof(twin.rule) && ending.is_none_or(|(own, is_cut)| is_cut && own >= end))
     }
 
     /// Call once a report's events have been taken, and what it has overtaken has been cut. It lists the repeats that are other runs.
@@ -159,7 +163,9 @@ impl State {
                 None if self.merge_repeat(id, repeat, RunEnd::Open) => {}
                 None => self.list_repeat(id, repeat),
                 // As far as it was followed, it was the listed run.
-                Some(own) if self.goes_on_as_twin(repeat.place(id), own) => {}
+                Some(own) if self.goes_on_as_twin(repeat.place(id), own) => {
+                    self.page_twins_as(repeat.place(id), repeat.explained_until, own)
+                }
                 Some(end) => self.list_ended_excursion(id, repeat, end, true),
             }
         }

@@ -89,8 +89,16 @@ impl ExcursionRecord {
     pub(super) fn raise_alert(&mut self, catalog: &Catalog, id: ExcursionId) {
         let labels =
             catalog.labels(id.depot, id.sensor).map(|(name, text)| (name.to_owned(), text.to_owned())).collect();
-        let severity = self.rule(id.rule).severity.clone();
+        let severity = self.rule_that_pages(id).severity.clone();
         self.outbox.0.insert(id, Notice { labels, severity, ..Notice::default() });
+    }
+
+    /// An alert of another severity may go to other people, so it is a page of its own.
+    pub(super) fn follow_severity(&mut self, id: ExcursionId) {
+        let severity = self.rule_that_pages(id).severity.clone();
+        if let Some(notice) = self.outbox.0.get_mut(&id).filter(|it| it.severity != severity) {
+            (notice.severity, notice.fired_at, notice.resolved_at) = (severity, None, None);
+        }
     }
 
     /// Whether alerts are kept until they have paged, however long that takes.

@@ -19,7 +19,9 @@ impl State {
         let depots = self.catalog.depots.len() as DepotId;
         for (from, message) in messages.into_iter().filter(|(from, it)| *from < depots && it.peer < depots) {
             if let Body::Note(note) = &message.body {
-                let outcome = (self.hub_of(from) == Some(hub)).then(|| self.take_depot_note(from, note));
+                // A depot that has been let go has no hub of its own.
+                let outcome =
+                    (self.hub_of(from) == Some(hub) || self.is_let_go(from)).then(|| self.take_depot_note(from, note));
                 self.tell(hub, RootToHub::relayed(from, message.reply(outcome.as_slice()), None));
                 continue;
             }

@@ -3,7 +3,8 @@
 //! A query has a row for every group in every window, even in those from before the group's sensors existed. These times
 //! tell such a row from one whose sensors were there and read nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, Time, Version};
@@ -14,11 +15,29 @@ pub(crate) struct Timeline {
     pub(crate) fleets: BTreeMap<Version, Time>,
     /// How far each depot's first report covered it.
     first_covered: BTreeMap<DepotId, Time>,
+    /// For each column of labels that has been added or dropped, the times at which the fleet lacked it.
+    #[serde(default)]
+    absences: BTreeMap<String, Vec<(Time, Time)>>,
 }
 
 impl Timeline {
     pub(super) fn fleet_changed(&mut self, version: Version, time: Time) {
         self.fleets.insert(version, time);
+    }
+
+    pub(super) fn columns_changed(&mut self, before: &BTreeSet<&str>, after: &BTreeSet<&str>, time: Time) {
+        for &name in before.symmetric_difference(after) {
+            let absences = self.absences.entry(name.into()).or_default();
+            match absences.last_mut() {
+                _ if before.contains(name) => absences.push((time, Time::MAX)),
+                Some(last) => last.1 = time,
+                None => absences.push((Time::MIN, time)),
+            }
+        }
+    }
+
+    pub(super) fn absences_of(&self, column: &str) -> impl Iterator<Item = Range<Time>> {
+        self.absences.get(column).into_iter().flatten().map(|&(from, to)| from..to).filter(|it| !it.is_empty())
     }
 
     /// Only a depot's first call has any effect.

@@ -88,6 +88,40 @@ fn restored_roots_are_sent_a_depots_notes_again() {
 }
 
 #[test]
+fn a_retired_depot_hands_over_its_notes_with_or_without_readings_and_again_after_a_restore() {
+    for has_readings in [false, true] {
+        let mut world = staffed();
+        warm_up(&mut world);
+        play(&mut world, &[(MEND, 10_000), (CUT, 1000)]);
+        let [id, _] = ["a", "b"].map(|note| write(&mut world, note));
+        has_readings.then(|| read(&mut world, 0, COLD, 1000));
+        play(&mut world, &[(Action::Retire { node: DEPOT }, 60_000), (Action::BackupRoots, 0), (MEND, 90_000)]);
+        assert_eq!(world.sites[1].listing().unwrap().unsent_notes(), 0);
+        play(&mut world, &[(Action::RestoreRoots, 90_000)]);
+        assert_eq!(at_root(world), [(id, "ab".into())]);
+    }
+}
+
+#[test]
+fn an_edit_of_a_rule_gives_no_all_clear_while_a_warm_sensors_next_reading_is_due() {
+    for reads_again in [true, false] {
+        let mut world = staffed();
+        let open = |world: &World| Vec::from_iter(at_depot(world).into_iter().filter(|it| it.extent.end.is_none()));
+        warm_up(&mut world);
+        put_rule(&mut world, 6000);
+        for _ in 0..24 {
+            world.run_for(250).unwrap();
+            assert_eq!(open(&world).len(), 1);
+        }
+        let id = open(&world).remove(0).id;
+        assert_eq!(at_depot(&world).len(), 2);
+        reads_again.then(|| read(&mut world, 0, WARM, 0));
+        come_to_rest(&mut world).unwrap();
+        assert_eq!(open(&world).pop().map(|it| it.id), reads_again.then_some(id));
+    }
+}
+
+#[test]
 fn a_run_is_still_open_after_the_roots_are_restored_from_before_its_rule() {
     let mut world = hushed(Plan { has_staff: true, ..plan() });
     play(&mut world, &[(Action::BackupRoots, 1000)]);

@@ -18,7 +18,7 @@ fn with_an_excursion() -> (World, ExcursionId) {
 }
 
 fn note_on(world: &World, id: ExcursionId) -> Command {
-    let change = Change::Acknowledge { ids: vec![id], note: WORDS.into() };
+    let change = Change::Acknowledge { ids: vec![id], note: WORDS.into(), seen_at: None };
     Command::Admin { who: "day-shift".into(), time: now(world), change }
 }
 

@@ -63,7 +63,7 @@ impl Shift {
                 new.extend(list.last().map(|note| (id, note.clone())));
             }
         }
-        let change = Change::Acknowledge { ids, note: note.into() };
+        let change = Change::Acknowledge { ids, note: note.into(), seen_at: None };
         let outcome = commit(state, Command::Admin { who: by.into(), time, change });
         let head = (!state.is_gathering()).then(|| state.history().head());
         self.written.extend(new.into_iter().map(|(id, note)| (id, note, head)));

@@ -17,12 +17,18 @@ impl Ruling {
         let is_meanwhile =
             |version| Some(first.fleet) < version && run.ended_under.is_none_or(|end| version <= Some(end));
         let later = sensor.profiles.iter().filter(|it| is_meanwhile(it.0)).map(|it| it.1);
-        let periods = Vec::from_iter(later.chain([sensor.profile_in(first.fleet)]).map(|it| it.period.is_some()));
+        let profiles = later.chain([sensor.profile_in(first.fleet)]);
+        let (periods, uploads): (Vec<_>, Vec<_>) =
+            profiles.map(|it| (it.period.is_some(), it.uploads_every.is_some())).unzip();
         // One that was confirmed before the rule began is listed only if it goes on.
         let is_long = last.reading.time - first.reading.time >= self.rule.held_for;
         let verdict = match run.has_stood {
             _ if run.ended_at.is_some_and(|at| Some(at) <= self.since) => Some(false),
             _ if is_long && Some(last.logged_at) > self.since => Some(true),
+            // A logger's goes on until an upload ends it.
+            _ if is_long && uploads.contains(&true) && run.has_outlasted_since != Some(false) => {
+                run.has_outlasted_since.filter(|_| !uploads.contains(&false))
+            }
             _ if !periods.contains(&true) => Some(false),
             Some(true) if periods.contains(&false) => None,
             has_stood => has_stood,
@@ -44,11 +50,13 @@ impl Ruling {
 
     /// Notes that nothing which was logged by `time` has ended a sensor's run.
     fn wait_until(&self, run: Option<&mut Run>, sensor: &Sensor, time: Time, is_sure: bool) {
-        let Some(run) = run.filter(|run| run.has_stood == Some(false)) else { return };
-        let time = self.until.map_or(time, |until| until.min(time));
+        let (Some(run), time) = (run, self.until.map_or(time, |until| until.min(time))) else { return };
+        if Some(time) > self.since && run.has_outlasted_since == Some(false) {
+            run.has_outlasted_since = is_sure.then_some(true);
+        }
         let is_due = |deadline| deadline <= time && Some(time) > self.since;
         let verdicts = Vec::from_iter(self.deadlines(run, sensor).map(is_due));
-        if verdicts.contains(&true) {
+        if verdicts.contains(&true) && run.has_stood == Some(false) {
             run.has_stood = (is_sure && !verdicts.contains(&false)).then_some(true);
         }
     }
@@ -130,6 +138,7 @@ impl Ruling {
                         end: None,
                         rule_ended_at: None,
                         has_stood: Some(false),
+                        has_outlasted_since: Some(false),
                         was_previewed: false,
                         is_optional: false,
                     };

@@ -56,12 +56,14 @@ impl Judge {
         let depot = &roster.depots[id.depot as usize];
         let first = depot.first_of_stay(id.sensor.into());
         let stay = depot.sensors.iter().enumerate().filter(|it| depot.first_of_stay(it.0) == first).map(|it| it.1);
-        let has_begun =
-            |added: Option<Version>| added.and_then(|it| self.versions.get(&it)).is_some_and(|&at| at <= time);
-        let sensor =
-            stay.reduce(|then, next| if has_begun(next.added) { next } else { then }).expect("it has a number");
+        let (own, last) = (depot.sensors[first].id, stay.map(|it| it.added).max().flatten());
+        // A logger may bring a run from the depot that it was at before.
+        let places = roster.depots.iter().enumerate().flat_map(|(at, it)| it.sensors.iter().map(move |it| (at, it)));
+        let has_begun = |added: Version| self.versions.get(&added).is_none_or(|&at| at <= time);
+        let so_far = places.filter(|(_, it)| it.id == own && it.added <= last && it.added.is_some_and(has_begun));
+        let Some((at, sensor)) = so_far.max_by_key(|it| it.1.added) else { return false };
         let has_label = |(name, text): (&String, &String)| match name.as_str() {
-            "depot" => *text == Node::Depot(id.depot as usize).to_string(),
+            "depot" => *text == Node::Depot(at).to_string(),
             "sensor" => *text == sensor.name,
             _ => text == sensor.labels.kind,
         };

@@ -25,6 +25,9 @@ const TITLES = {
   explained: "Out of range, but explained",
 };
 
+/** @param {{acknowledged: import("./notes.js").Note | null, needs_new_note?: boolean}} it */
+const noteThatCounts = (it) => (it.needs_new_note ? null : it.acknowledged);
+
 /** The history, narrowed. */
 const listHref = (filter) => href({ view: "excursions", history: "yes", ...filter });
 
@@ -95,7 +98,7 @@ function Now({ rule }) {
 function Past({ at: { rule, sensor, open, acknowledged, explained, after } }) {
   const given = Object.entries({ rule, sensor, open, acknowledged, explained, after }).filter(([, value]) => value);
   const turn = JSON.stringify([store.counts, store.notesSaved, Math.floor(store.time / HISTORY_REFETCH_MS)]);
-  const fetched = useFetch("excursions", { limit: 100, ...Object.fromEntries(given) }, turn);
+  const fetched = useFetch("excursions", { limit: 100, maintenance: true, ...Object.fromEntries(given) }, turn);
   const { data } = fetched;
   const older = data?.next && html`<a class="button" href=${amended({ after: data.next })}>Older</a>`;
   const isAsked = (it) => `${[it.open, it.acknowledged, it.explained]}` === `${[open, acknowledged, explained ?? false]}`;
@@ -109,7 +112,7 @@ function Past({ at: { rule, sensor, open, acknowledged, explained, after } }) {
 /** `name` keeps a note for the whole list. `chosen` is the id of one to pick out, and `filter` finds any that do not fit. */
 export function List({ title, name, list: { excursions, next }, aside, chosen, filter }) {
   const isAnswering = noteDrafts.get(name) !== null;
-  const waiting = excursions.filter((it) => !it.acknowledged && !it.explained);
+  const waiting = excursions.filter((it) => !noteThatCounts(it) && !it.explained);
   const subject = `${waiting[0]?.sensor} and ${plural(waiting.length - 1, "other excursion")}`;
   const answer = () => beginNote(name, waiting.map(({ id }) => id), subject);
   const offersAll = store.mayAcknowledge && !isAnswering && waiting.length > 1;
@@ -149,7 +152,7 @@ function Line({ it, isChosen }) {
   const answer = () => beginNote(it.id, [it.id], `${it.sensor} at ${it.depot}`, it.acknowledgements);
   const [large, small] = reading(it);
   const isBlind = it.end === null && (depot.silent.has(it.sensor) || sourceOf(it.depot)?.stale || it.sensor in (sourceOf(it.depot)?.silent ?? {}));
-  const { acknowledged } = it;
+  const acknowledged = noteThatCounts(it);
   return html`
     <div class="excursion ${it.end === null ? "open" : ""} ${acknowledged || it.explained ? "answered" : ""}" aria-selected=${isChosen}>
       <a href=${href({ view: "sensors", sensor: it.sensor, excursion: it.id })}>

@@ -24,10 +24,8 @@ export function Maintenance() {
   return windows.length > 0 && html`<${Card} title=${title} class="maintenance"><ol class="notes">${windows.map(line)}</ol><//>`;
 }
 
-/** @param {{it: {sensor: string, depot: string, end: number | null, labels: Record<string, string>}}} props */
-export function Held({ it: { sensor, depot, end, labels } }) {
-  /** @type {Record<string, string>} */
-  const all = { ...labels, sensor, depot };
-  const own = store.maintenance.maintenance.find((it) => hasBegun(it) && (store.time ?? 0) < it.to && Object.entries(it.labels).every(([name, text]) => all[name] === text));
-  return end === null && own && html`<${Badge} tone="open" title=${own.note}>in maintenance<//>`;
+/** @param {{it: {maintenance?: string}}} props */
+export function Held({ it: { maintenance } }) {
+  const own = store.maintenance.maintenance.find((it) => it.id === maintenance && (store.time ?? 0) < it.to);
+  return own && html`<${Badge} tone="open" title=${own.note}>in maintenance<//>`;
 }

@@ -15,6 +15,7 @@ import { html, useEffect, useRef } from "../vendor/htm-preact.js";
  * @property {string} note
  * @property {string[]} [said] The words of its author's earlier notes.
  * @property {boolean} [isQueued] Its author has pressed Save, and the root has not yet answered.
+ * @property {number} [seenAt] When the list was current that they then had before them.
  * @property {string} [problem]
  */
 
@@ -35,6 +36,16 @@ export function beginNote(key, ids, subject, earlier = []) {
   noteDrafts.set(key, { ids, subject, said, note: "" });
 }
 
+/**
+ * When the excursions were last fetched, by the clock of the node that gave them. A note may reach that long afterwards,
+ * and must stop no page that has fallen due meanwhile.
+ * @returns {number | undefined}
+ */
+function listedAsOf() {
+  const time = (store.time ?? Number.NaN) + link.excursionsAt - link.currentAt;
+  return Number.isFinite(time) ? Math.round(time) : undefined;
+}
+
 export async function sendNotes() {
   const due = noteDrafts.entries().filter(([key, draft]) => draft.isQueued && !sending.has(key));
   await Promise.all(due.map(([key, draft]) => send(key, draft)));
@@ -46,7 +57,7 @@ async function send(key, draft) {
   let left = null;
   sending.add(key);
   try {
-    await request("excursions/acknowledge", { method: "POST", body: { ids: draft.ids, note: draft.note } });
+    await request("excursions/acknowledge", { method: "POST", body: { ids: draft.ids, note: draft.note, seen_at: draft.seenAt } });
     store.notesSaved += 1;
     // So that its row does not ask for a note again. If this fails, the list says that it is not current.
     await pollExcursions().catch(() => {});
@@ -87,7 +98,7 @@ export function NoteForm({ of }) {
     event.preventDefault();
     // The same words would be taken for the earlier note, sent again.
     const words = said?.includes(note) ? `${note} (again at ${clock(store.time)} UTC)` : note;
-    noteDrafts.set(of, { ids, subject, said, note: words, isQueued: true });
+    noteDrafts.set(of, { ids, subject, said, note: words, isQueued: true, seenAt: listedAsOf() });
     sendNotes();
   };
   return html`

@@ -57,9 +57,9 @@ function Finder({ chosen, search }) {
 function Sensor({ at: { sensor, excursion: chosen } }) {
   const found = useFetch("sensors", { sensor }).data?.sensors[0];
   const turn = JSON.stringify([store.counts, store.notesSaved, Math.floor(store.time / REFETCH_MS)]);
-  const newest = useFetch("excursions", { sensor, limit: 50 }, turn);
+  const newest = useFetch("excursions", { sensor, limit: 50, maintenance: true }, turn);
   // An alert's link may be to one that is older than those.
-  const named = useFetch(chosen ? "excursions" : null, { sensor, id: chosen }, turn);
+  const named = useFetch(chosen ? "excursions" : null, { sensor, id: chosen, maintenance: true }, turn);
   if (newest.data === undefined || (chosen && named.data === undefined)) {
     return html`<${Trouble} fetched=${newest.error ? newest : named} />`;
   }

@@ -33,6 +33,8 @@ pub(super) struct Filter {
     sensor: Option<String>,
     depot: Option<String>,
     rule: Option<String>,
+    /// Have a root name the window that holds each one's page, if any does.
+    pub maintenance: Option<bool>,
     /// The `next` of an earlier reply.
     after: Option<String>,
     /// How many to list, up to 1,000, which is the default.
@@ -68,10 +70,16 @@ pub(crate) struct ListedExcursion {
     pub acknowledged: Option<Acknowledgement>,
     /// Every note, oldest first.
     pub acknowledgements: Vec<Acknowledgement>,
+    /// Given if none of those counts any more, since it has outlasted its explanation or opened again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_new_note: bool,
     /// It lies within a spell of its rule's `unless`, or the grace after that, and so does not page.
     pub explained: bool,
     /// When that ends or ended, as far as is known, if it began within one.
     pub explained_until: Option<i64>,
+    /// The id of a maintenance window that holds its page now. A root gives it on request, while it is open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub maintenance: Option<String>,
     /// Its rule's.
     pub severity: String,
     /// The limit that it is above, or below, if its rule is of that form.
@@ -89,7 +97,7 @@ impl ListedExcursion {
     /// With no labels, and no `listed_at`.
     pub(super) fn of<'a>(
         id: String,
-        Subject { depot, sensor, rule, extent, is_explained, .. }: Subject,
+        Subject { depot, sensor, rule, extent, is_explained, is_acknowledged }: Subject,
         limit: Option<Limit>,
         notes: impl Iterator<Item = &'a Acknowledgement>,
     ) -> ListedExcursion {
@@ -106,9 +114,11 @@ impl ListedExcursion {
             min: Some(units(extent.extremes.min)),
             max: Some(units(extent.extremes.max)),
             acknowledged: acknowledgements.last().cloned(),
+            needs_new_note: !(is_acknowledged || is_explained || acknowledgements.is_empty()),
             acknowledgements,
             explained: is_explained,
             explained_until: extent.explained_until,
+            maintenance: None,
             severity: rule.severity().into(),
             above: limit(true),
             below: limit(false),
@@ -245,6 +255,8 @@ impl<'a> FromIterator<Subject<'a>> for ExcursionCounts {
 pub(super) struct Note {
     /// What was found, and what was done. Up to 1,000 characters.
     pub note: String,
+    /// When the list was current that it was written from. It stops no page that has fallen due since. By default, now.
+    pub seen_at: Option<i64>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -252,6 +264,8 @@ pub(super) struct NoteForMany {
     /// Up to 1,000.
     pub ids: Vec<String>,
     pub note: String,
+    /// As for one excursion.
+    pub seen_at: Option<i64>,
 }
 
 impl NoteForMany {

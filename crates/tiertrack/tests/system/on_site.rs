@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tiertrack::client::Client;
 use tiertrack::relay::Relay;
 
-use crate::common::{Flow, Network, RUNTIME, eventually, now, refusal, succeeded, until, write_fleet};
+use crate::common::{Flow, Network, RUNTIME, Sensors, eventually, now, refusal, succeeded, until, write_fleet};
 
 /// The small fleet. Its doors stand in for defrost sensors.
 pub fn fleet_with_defrosts(folder: &Path) {
@@ -45,6 +45,16 @@ pub fn cut_off(network: &mut Network) -> [Relay; 2] {
 pub fn warm_up(network: &Network) -> i64 {
     let batch = [6000, 1].map(|ago| json!({"sensor": "t1", "time": now() - ago, "value": 25}));
     network.api("d1").post("/api/v1/readings", &json!(batch)).unwrap()["logged_at"].as_i64().unwrap()
+}
+
+/// Each probe warms once its unit's defrost has begun.
+pub fn defrosting(network: &Network) -> Sensors {
+    let sensors = Sensors::start(network);
+    for no in 1..=3 {
+        sensors.set(&format!("door{no}"), 1.0);
+        sensors.set(&format!("t{no}"), 25.0);
+    }
+    sensors
 }
 
 /// It notes each body with when it came, and answers with `reply`, or never.
@@ -170,4 +180,19 @@ fn a_depot_of_forty_sensors_lists_a_month_of_defrosts_in_under_30_mb() {
     let own =
         status.lines().find_map(|it| it.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB")?.parse::<u32>().ok());
     assert!(own.unwrap() < 18_000, "{status}");
+}
+
+#[test]
+fn a_note_from_a_defrost_does_not_hush_the_siren_after_it_until_it_is_given_again() {
+    let (url, siren) = start_siren(Some(StatusCode::OK));
+    let network = Network::start_with(fleet_with_defrosts, &["--no-sensors", "--alarm-webhook", &url]);
+    let sensors = defrosting(&network);
+    let id = await_excursion(&network, "d1", "explained=true")["id"].take();
+    let note = json!({"ids": [id], "note": "seen"});
+    network.api("d1").post("/api/v1/excursions/acknowledge", &note).unwrap();
+    sensors.set("door1", 0.0);
+    assert_eq!(await_excursion(&network, "d1", "acknowledged=false")["needs_new_note"], true);
+    assert_eq!(await_post(&siren, 0, 1).1[0]["acknowledged"], Value::Null);
+    network.api("d1").post("/api/v1/excursions/acknowledge", &note).unwrap();
+    until("it is hushed", || siren.lock().unwrap().heard.last().unwrap().1[0]["acknowledged"]["note"] == "seen");
 }

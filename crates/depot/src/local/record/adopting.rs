@@ -25,8 +25,8 @@ pub(in crate::local) struct RootsList {
 impl LocalExcursion {
     /// Given the log's last break.
     pub(super) fn entry(&self, broke_at: Option<Time>) -> Entry {
-        let LocalExcursion { ordinal, extent, limit, listed_at, last_told, .. } = *self;
-        Entry { ordinal, extent, limit, listed_at, is_before_break: self.broke_at != broke_at, last_told }
+        let LocalExcursion { ordinal, extent, limit, listed_at, last_told, reach, .. } = *self;
+        Entry { ordinal, extent, limit, listed_at, is_before_break: self.broke_at != broke_at, last_told, reach }
     }
 }
 
@@ -86,7 +86,7 @@ impl Record {
     fn as_the_roots_have_it<L: Log>(
         &self,
         (name, depot): (&str, &Depot<L>),
-        (key, Entry { ordinal, extent, limit, listed_at, is_before_break, last_told }): (Key, Entry),
+        (key, Entry { ordinal, extent, limit, listed_at, is_before_break, last_told, reach }): (Key, Entry),
         RootsList { rules, covered_to, .. }: &RootsList,
     ) -> Option<LocalExcursion> {
         let (rule, limit_of_run) =
@@ -109,6 +109,8 @@ impl Record {
             changed_at: alike.iter().map(|it| it.1.changed_at).max().unwrap_or(ended_at),
             reshaped_at: *covered_to,
             broke_at: if is_before_break { Some(-1) } else { broke_at.map(|it| it.logged_at) },
+            reach,
+            renewed_at: own().filter_map(|it| it.renewed_at).max(),
             may_repeat: false,
             is_interrupted: false,
             is_named_by_roots: self.0.get(&key).is_none_or(|it| it.is_named_by_roots || it.ordinal != ordinal),

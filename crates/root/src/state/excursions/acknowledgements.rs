@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
+use tiertrack_protocol::notes::GivenNote;
 use tiertrack_query::{Problems, Time};
 
 use super::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord};
@@ -16,7 +17,21 @@ impl Excursion {
 
     /// A note from while it was shown as explained, or as over, does not count.
     pub fn is_acknowledged(&self) -> bool {
-        self.notes().map(|note| note.at).chain(self.alerts.repeated_at).any(|at| Some(at) >= self.alerts.renewed_at)
+        self.notes_count_at().chain(self.alerts.repeated_at).any(|at| Some(at) >= self.alerts.renewed_at)
+    }
+
+    /// The time that each of its notes is judged by, if it can count at all.
+    pub(super) fn notes_count_at(&self) -> impl Iterator<Item = Time> {
+        let judged = |at| self.notes_seen_at.iter().find(|it| it.0 == at).map_or(Some(at), |it| it.1);
+        self.notes().filter_map(move |note| judged(note.at))
+    }
+
+    fn insert_note(&mut self, place: usize, note: Arc<Acknowledgement>, counts_at: Option<Time>) {
+        if counts_at != Some(note.at) {
+            self.notes_seen_at = [&self.notes_seen_at[..], &[(note.at, counts_at)]].concat().into();
+        }
+        let (earlier, later) = self.acknowledgements.split_at(place);
+        self.acknowledgements = [earlier, &[note], later].concat().into();
     }
 
     /// Whether it needs someone to acknowledge it.
@@ -30,28 +45,30 @@ impl Excursion {
 }
 
 impl ExcursionRecord {
-    pub(super) fn add_note(&mut self, id: ExcursionId, given: Arc<Acknowledgement>) {
-        self.recounting(id, |it| it.acknowledgements = it.acknowledgements.iter().cloned().chain([given]).collect());
-    }
-
-    pub(super) fn note_repeat(&mut self, id: ExcursionId, at: Time) {
-        self.recounting(id, |it| it.alerts.repeated_at = it.alerts.repeated_at.max(Some(at)));
+    /// Of one that it has already, only the time is kept.
+    pub(super) fn add_note(&mut self, id: ExcursionId, given: Arc<Acknowledgement>, counts_at: Time) {
+        self.recounting(id, |it| {
+            if it.notes().any(|it| it.repeats(&given)) {
+                it.alerts.repeated_at = it.alerts.repeated_at.max(Some(counts_at));
+            } else {
+                it.insert_note(it.acknowledgements.len(), given, Some(counts_at));
+            }
+        });
     }
 
     /// For one that may have been on its way while later ones were written.
-    pub(super) fn insert_note(&mut self, id: ExcursionId, given: Arc<Acknowledgement>) {
+    pub(super) fn insert_note(&mut self, id: ExcursionId, given: Arc<Acknowledgement>, counts_at: Option<Time>) {
         self.recounting(id, |it| {
-            let mut notes = std::mem::take(&mut it.acknowledgements).into_vec();
-            notes.insert(notes.iter().rposition(|it| it.at <= given.at).map_or(0, |place| place + 1), given);
-            it.acknowledgements = notes.into();
+            let place = it.acknowledgements.iter().rposition(|it| it.at <= given.at).map_or(0, |place| place + 1);
+            it.insert_note(place, given, counts_at);
         });
     }
 }
 
 impl State {
     /// Adds a note to all of these, or to none. The outcome has it as the first of them keeps it.
-    pub(in crate::state) fn acknowledge(&mut self, ids: &[ExcursionId], given: Acknowledgement) -> Outcome {
-        let (record, mut new) = (&self.excursions, Vec::new());
+    pub(in crate::state) fn acknowledge(&mut self, ids: &[ExcursionId], note: GivenNote) -> Outcome {
+        let (record, given, mut new) = (&self.excursions, note.as_listed(), Vec::new());
         let Some(first) = ids.first().and_then(|&id| record.get(id)) else { return Outcome::NotFound };
         let kept = first.notes().find(|it| it.repeats(&given)).unwrap_or(&given).clone();
         for &id in ids {
@@ -71,12 +88,15 @@ impl State {
             |id: &&ExcursionId| new.contains(id) || record.get(**id).is_some_and(|it| !it.is_acknowledged());
         let changed = Vec::from_iter(ids.iter().unique().filter(is_changed).copied());
         if !changed.is_empty() {
-            self.record_note(&changed, &given);
+            self.record_note(&changed, &note);
         }
-        ids.iter().filter(|id| !new.contains(id)).for_each(|&id| self.excursions.note_repeat(id, given.at));
-        let given = Arc::new(given);
-        new.into_iter().for_each(|id| self.excursions.add_note(id, given.clone()));
+        self.add_note(ids, &note);
         Outcome::Acknowledged(kept)
+    }
+
+    pub(super) fn add_note(&mut self, ids: &[ExcursionId], given: &GivenNote) {
+        let note = Arc::new(given.as_listed());
+        ids.iter().unique().for_each(|&id| self.excursions.add_note(id, note.clone(), given.counts_at()));
     }
 
     pub(super) fn title_of(&self, id: ExcursionId) -> String {

@@ -3,7 +3,8 @@
 use std::ops::Bound::{Excluded, Unbounded};
 
 use tiertrack_protocol::lists::{Entry, Key, ListDifference, ListDigests, ListPart};
-use tiertrack_query::{DepotId, Time};
+use tiertrack_protocol::share::Reach;
+use tiertrack_query::{DepotId, Relabels, Time};
 
 use super::{Excursion, ExcursionId, ExcursionRecord};
 use crate::State;
@@ -26,12 +27,14 @@ impl ExcursionRecord {
 impl State {
     pub(in crate::state) fn compare_list(&self, depot: DepotId, theirs: &ListDigests) -> ListDifference {
         let (record, cursor, mut after) = (&*self.excursions, self.cursor(depot), theirs.after);
+        let relabels = Relabels::of(&self.catalog.depots[depot as usize].sensors);
         let next = |&key: &Key| record.next_to_compare(depot, theirs.oldest, key);
         let entry = |key @ (sensor, rule, start): Key| {
             let id = ExcursionId { start, depot, sensor, rule };
             let it @ &Excursion { ordinal, limit, listed_at, last_told, .. } = record.get(id)?;
             let (extent, is_before_break) = (it.extent(id), it.broke_at != cursor.broke_at);
-            Some((key, Entry { ordinal, extent, limit, listed_at, is_before_break, last_told }))
+            let reach = Some(Reach::of(record.numbers_of(&id, (&self.catalog, &relabels)), sensor));
+            Some((key, Entry { ordinal, extent, limit, listed_at, is_before_break, last_told, reach }))
         };
         for part @ &ListPart { through, count, .. } in theirs.parts.iter().take(ListDigests::MOST_PARTS) {
             let keys = std::iter::successors(next(&after), next).take_while(|&key| key <= through);

@@ -15,7 +15,7 @@ use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_query::{DepotId, ExcursionEvent};
 
-use super::ExcursionId;
+use super::{Excursion, ExcursionId};
 use crate::State;
 
 /// A depot may add this much at once, and gets it back over a day. It is some 5,000 notes of a sentence each.
@@ -26,11 +26,20 @@ const DAY: Duration = Duration::from_secs(86_400);
 /// What a note's entry in the audit log takes beside its words.
 const ENTRY_BYTES: usize = 100;
 
+impl Excursion {
+    /// Whether a depot showed it as explained or as over, and late readings have since undone that.
+    fn is_worse_than_seen(&self, note: &DepotNote) -> bool {
+        let went_on = self.end.is_none_or(|end| end > note.to && !self.is_cut);
+        note.sight.was_explained && !self.is_explained || note.sight.was_over && went_on
+    }
+}
+
 impl State {
     /// [`Outcome::Unknown`] has the depot try again later.
     pub(in crate::state) fn take_depot_note(&mut self, depot: DepotId, note: &DepotNote) -> Outcome {
         // The one that it names may be yet to come.
-        let has_all = note.listed_to <= self.cursor(depot).time && self.cursor(depot).looking_back.is_none();
+        let cursor = self.cursor(depot);
+        let has_all = note.listed_to <= cursor.time && cursor.looking_back.is_none() || !self.may_report(depot);
         let found = self.subject_of(depot, note).filter(|&(_, is_named)| is_named || has_all);
         let Some((id, excursion)) = found.and_then(|(id, _)| Some((id, self.excursions.get(id)?))) else {
             return if has_all && !self.is_as_release_0_4 {
@@ -43,7 +52,10 @@ impl State {
             return Outcome::Taken;
         } else if note.acknowledgement.lacks_room(excursion.notes()).is_some() {
             return Outcome::Conflict;
-        } else if !self.charge_for_note(depot, note.size() + ENTRY_BYTES) {
+        }
+        // The end or the explanation that its author saw may be yet to come, too.
+        let is_early = !has_all && excursion.is_worse_than_seen(note);
+        if is_early || !self.charge_for_note(depot, note.size() + ENTRY_BYTES) {
             return Outcome::Unknown;
         }
         self.add_depot_note(depot, id, note);
@@ -52,7 +64,9 @@ impl State {
 
     fn add_depot_note(&mut self, depot: DepotId, id: ExcursionId, note: &DepotNote) {
         self.audit_depot_note(depot, &self.title_of(id), note);
-        self.excursions.insert_note(id, note.acknowledgement.clone().into());
+        let counts = self.excursions.get(id).is_some_and(|it| !it.is_worse_than_seen(note));
+        let counts_at = counts.then_some(note.acknowledgement.at - note.sight.age);
+        self.excursions.insert_note(id, note.acknowledgement.clone().into(), counts_at);
     }
 
     fn audit_depot_note(&mut self, depot: DepotId, title: &str, DepotNote { acknowledgement: given, .. }: &DepotNote) {

@@ -84,7 +84,12 @@ impl State {
                 _ if may_be_late && self.widen_under_other_version(run) => {}
                 (false, None) => self.list_or_hold(run.id, run.extremes),
                 (false, Some((end, is_cut))) => {
-                    self.list_unless_repeat((run.id, Repeat::new(run.id.start, run.extremes), end, is_cut))
+                    let repeat = (run.id, Repeat::new(run.id.start, run.extremes), end, is_cut);
+                    // Its explanation is a later event.
+                    match self.twins_paging_otherwise(run.id, end).is_empty() {
+                        true => self.list_unless_repeat(repeat),
+                        false => ended_repeats.push(repeat),
+                    }
                 }
             }
         } else if let Some(id) = open.filter(|&id| self.excursions.place_of(id).0.start < limit) {

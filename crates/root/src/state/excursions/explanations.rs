@@ -4,7 +4,7 @@
 //! cut off in a defrost cannot hide a unit that stays warm.
 
 use tiertrack_protocol::timing::STALE_AFTER;
-use tiertrack_query::{ExcursionEvent, Extremes, RunEnd, Stage, Time, lasted_to};
+use tiertrack_query::{ExcursionEvent, Extremes, Relabels, RunEnd, Stage, Time, lasted_to};
 
 use super::merging::Run;
 use super::{ExcursionId, Report};
@@ -74,7 +74,9 @@ impl State {
     fn lasted_to(&self, id: ExcursionId) -> Time {
         let (cursor, now) = (self.cursor(id.depot), self.ticked_at.unwrap_or(0));
         let date = crate::state::dating::present(cursor, now);
-        let profile = self.catalog.depots[id.depot as usize].sensors[usize::from(id.sensor)].profile();
+        let sensors = &self.catalog.depots[id.depot as usize].sensors;
+        let relabels = sensors[usize::from(id.sensor)].retired.map(|_| Relabels::of(sensors)).unwrap_or_default();
+        let profile = sensors[usize::from(relabels.last(id.sensor))].profile();
         let uploaded_to = self.excursions.get(id).and_then(|it| it.uploaded_to).unwrap_or(Time::MIN);
         lasted_to(profile, cursor.time.min(date).max(now - STALE_AFTER), uploaded_to)
     }

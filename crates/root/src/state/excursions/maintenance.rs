@@ -2,8 +2,7 @@
 //!
 //! A window changes no excursion. Whether one is held is [worked out](super::owed) whenever it might be sent.
 
-use std::ops::Range;
-
+use rangemap::RangeSet;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::Act;
 use tiertrack_protocol::maintenance::{Maintenance, MaintenanceWindow};
@@ -17,17 +16,50 @@ const MOST_WINDOWS: usize = 1000;
 /// After its end. A depot that was cut off may bring excursions that lie within it.
 const KEPT_FOR: Millis = 30 * 86_400_000;
 
-/// The parts of a window in which a sensor had its labels. `stay` has that sensor's numbers, oldest first.
-pub(super) fn spans(
-    window: &MaintenanceWindow,
-    (catalog, timeline): (&Catalog, &Timeline),
-    (depot, stay): (DepotId, &[SensorNo]),
-) -> impl Iterator<Item = Range<Time>> {
-    let sensors = &catalog.depots[depot as usize].sensors;
-    let relabels = stay[1..].iter().map(|&no| timeline.time_of(sensors[usize::from(no)].added));
-    let eras = std::iter::once(Time::MIN).chain(relabels.clone()).zip(relabels.chain([Time::MAX]));
-    let own = stay.iter().zip(eras).filter(move |&(&no, _)| window.labels.admits_sensor(catalog, depot, no));
-    own.map(|(_, (from, to))| from.max(window.from)..to.min(window.to)).filter(|span| !span.is_empty())
+/// Where a sensor was, and under which number, in order of time.
+pub(super) struct Whereabouts<'a> {
+    catalog: &'a Catalog,
+    timeline: &'a Timeline,
+    /// Each lasts from its time until the next. The last has no end, since a run is cut only some time after its sensor has left.
+    places: Vec<(Time, DepotId, SensorNo)>,
+}
+
+impl<'a> Whereabouts<'a> {
+    /// Up to the end of a `stay`, and back to `from` at least. A logger may bring readings from before it came to its depot.
+    pub fn new(
+        (catalog, timeline): (&'a Catalog, &'a Timeline),
+        (depot, stay): (DepotId, &[SensorNo]),
+        from: Time,
+    ) -> Whereabouts<'a> {
+        let entry = |(depot, no): (DepotId, SensorNo)| &catalog.depots[depot as usize].sensors[usize::from(no)];
+        let began_at = |place| if entry(place).added == 0 { Time::MIN } else { timeline.time_of(entry(place).added) };
+        let (first, mut places) = ((depot, stay[0]), Vec::new());
+        if from <= began_at(first) {
+            places = catalog.places_of([&*entry(first).name]);
+            places.retain(|&place| entry(place).added < entry(first).added);
+            places.sort_by_key(|&place| entry(place).added);
+        }
+        places.extend(stay.iter().map(|&no| (depot, no)));
+        let places = places.into_iter().map(|place| (began_at(place), place.0, place.1)).collect();
+        Whereabouts { catalog, timeline, places }
+    }
+
+    /// The parts of a window in which the sensor had its labels.
+    pub fn held_by(&self, window: &MaintenanceWindow) -> RangeSet<Time> {
+        let Whereabouts { catalog, timeline, places } = self;
+        let had_labels = |depot: DepotId, no: SensorNo| {
+            // An earlier release did not note when it dropped a column.
+            let dropped = catalog.dropped_labels(depot, no).filter(|it| timeline.absences_of(it.0).next().is_some());
+            let (entry, labels) = (&catalog.depots[depot as usize], catalog.labels(depot, no).chain(dropped));
+            window.labels.admits(&entry.name, &entry.sensors[usize::from(no)].name, labels)
+        };
+        let ends = places[1..].iter().map(|it| it.0).chain([Time::MAX]);
+        let own = places.iter().zip(ends).filter(|&(&(_, depot, no), _)| had_labels(depot, no));
+        let spans = own.map(|(&(from, ..), to)| from.max(window.from)..to.min(window.to));
+        let mut held = RangeSet::from_iter(spans.filter(|span| !span.is_empty()));
+        window.labels.0.keys().flat_map(|name| timeline.absences_of(name)).for_each(|span| held.remove(span));
+        held
+    }
 }
 
 impl ExcursionRecord {

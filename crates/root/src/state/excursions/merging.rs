@@ -122,7 +122,11 @@ impl ExcursionRecord {
     /// Its start can only be moved back. It stays among the open, or out of them.
     pub(super) fn reshape(&mut self, id: ExcursionId, new: Extent) {
         let (place, it) = (self.place_of(id), self.amend(id));
-        (it.end, it.is_cut, it.extremes, it.explained_until) = (new.end, new.is_cut, new.extremes, new.explained_until);
+        (it.end, it.is_cut, it.extremes) = (new.end, new.is_cut, new.extremes);
+        it.explained_until = match it.explained_at_most {
+            Some(most) => new.explained_until.min(Some(most)).filter(|&until| new.start <= until),
+            None => new.explained_until,
+        };
         if new.start < it.start(id) {
             it.widened_to = Some(new.start);
             self.widened.remove(&place);

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_query::{Catalog, DepotId, Relabels, Shared, Time};
 
-use super::maintenance::spans;
-use super::{Excursion, ExcursionId, ExcursionRecord};
+use super::maintenance::Whereabouts;
+use super::{Excursion, ExcursionId, ExcursionRecord, MaintenanceWindow};
 use crate::state::timeline::Timeline;
 use crate::{Notice, State};
 
@@ -55,7 +55,7 @@ impl OwedPage {
 impl Excursion {
     /// A note from the future was dated by a wrong clock, and may have been written at any time.
     fn note_times(&self, repeated_at: Option<Time>, now: Time) -> impl Iterator<Item = Time> {
-        self.notes().map(|note| note.at).chain(repeated_at).filter(move |&at| at <= now + CLOCK_TOLERANCE)
+        self.notes_count_at().chain(repeated_at).filter(move |&at| at <= now + CLOCK_TOLERANCE)
     }
 
     /// Call when it is no longer explained, excused or over.
@@ -125,13 +125,28 @@ impl Pages {
         relabels: &mut HashMap<DepotId, Relabels>,
         now: Time,
     ) -> RangeSet<Time> {
-        let (sensors, from) = (&self.catalog.depots[id.depot as usize].sensors, it.start(id).min(it.listed_at));
-        let mut held = RangeSet::new();
-        for window in self.record.maintenance().iter().filter(|window| from.min(now) < window.to) {
-            let stay = relabels.entry(id.depot).or_insert_with(|| Relabels::of(sensors)).stay(&id.sensor);
-            held.extend(spans(window, (&self.catalog, &self.timeline), (id.depot, stay)));
+        let (from, mut sensor, mut held) = (it.start(id).min(it.listed_at).min(now), None, RangeSet::new());
+        for window in self.record.maintenance().iter().filter(|window| from < window.to) {
+            held.extend(sensor.get_or_insert_with(|| self.whereabouts(id, relabels, from)).held_by(window));
         }
         held
+    }
+
+    fn whereabouts(&self, id: ExcursionId, relabels: &mut HashMap<DepotId, Relabels>, from: Time) -> Whereabouts<'_> {
+        let sensors = &self.catalog.depots[id.depot as usize].sensors;
+        let stay = relabels.entry(id.depot).or_insert_with(|| Relabels::of(sensors)).stay(&id.sensor);
+        Whereabouts::new((&self.catalog, &self.timeline), (id.depot, stay), from)
+    }
+
+    /// Gives a window that holds an open excursion `now`, if any does.
+    pub fn holding<'a>(&'a self, now: Time) -> impl FnMut(ExcursionId) -> Option<&'a MaintenanceWindow> {
+        let mut relabels = HashMap::new();
+        let windows = Vec::from_iter(self.record.maintenance().iter().filter(|it| (it.from..it.to).contains(&now)));
+        move |id| {
+            self.record.get(id).filter(|it| it.end.is_none() && !windows.is_empty())?;
+            let sensor = self.whereabouts(id, &mut relabels, now);
+            windows.iter().copied().find(|window| sensor.held_by(window).contains(&now))
+        }
     }
 }
 

@@ -1,7 +1,9 @@
 //! Whose an excursion is, once its sensor has been relabelled.
 
-use tiertrack_protocol::share::{self, Part, Term};
-use tiertrack_query::{Catalog, ExcursionEvent, Relabels, RunEnd, SensorNo, Stage, Time, Version};
+use std::collections::BTreeMap;
+
+use tiertrack_protocol::share::{self, Part, Reach, Term};
+use tiertrack_query::{Catalog, ExcursionEvent, Relabels, RuleSet, RunEnd, SensorNo, Stage, Time, Version};
 
 use super::merging::Run;
 use super::{ExcursionId, ExcursionRecord, Report};
@@ -24,9 +26,40 @@ impl State {
             excursion.last_told = excursion.last_told.max(Some(event.sensor));
         }
     }
+
+    /// Call when rules may have left the catalog, which had those of `before`. Only its rule tells which relabels cut a run.
+    pub(super) fn keep_reaches(&mut self, before: &RuleSet) {
+        let has_left = |id| self.catalog.rules.get(id).is_none() && self.excursions.rules.contains_key(&id);
+        let (gone, mut relabels) = (BTreeMap::from_iter(before.all().filter(|it| has_left(it.0))), BTreeMap::new());
+        if gone.is_empty() {
+            return;
+        }
+        let cut_short = self.excursions.newest_first(None, false).filter_map(|(id, _)| {
+            let (rule, sensors) = (gone.get(&id.rule)?, &self.catalog.depots[id.depot as usize].sensors);
+            let relabels = relabels.entry(id.depot).or_insert_with(|| Relabels::of(sensors));
+            let numbers = self.catalog.run_numbers(rule, (id.depot, relabels), &id.sensor);
+            (numbers != relabels.stay(&id.sensor)).then(|| (id, Reach::of(numbers, id.sensor)))
+        });
+        for (id, reach) in Vec::from_iter(cut_short) {
+            self.excursions.amend(id).reach = Some(reach);
+        }
+    }
 }
 
 impl ExcursionRecord {
+    /// The numbers that an excursion's run can go on through.
+    pub(super) fn numbers_of<'a>(
+        &self,
+        id: &'a ExcursionId,
+        (catalog, relabels): (&Catalog, &'a Relabels),
+    ) -> &'a [SensorNo] {
+        let stay = relabels.stay(&id.sensor);
+        match catalog.rules.get(id.rule) {
+            Some(rule) => catalog.run_numbers(rule, (id.depot, relabels), &id.sensor),
+            None => self.get(*id).and_then(|it| Some(it.reach?.within(stay, id.sensor, it.last_told))).unwrap_or(stay),
+        }
+    }
+
     /// What the owner of some of a depot's numbers has of an excursion there. `time_of` says when a fleet came into force.
     pub(crate) fn part_of(
         &self,
@@ -35,10 +68,7 @@ impl ExcursionRecord {
         time_of: impl Fn(Version) -> Time,
         is_own: impl Fn(SensorNo) -> bool,
     ) -> Option<Part> {
-        let numbers = match catalog.rules.get(id.rule) {
-            Some(rule) => catalog.run_numbers(rule, (id.depot, relabels), &id.sensor),
-            None => relabels.stay(&id.sensor),
-        };
+        let numbers = self.numbers_of(&id, (catalog, relabels));
         if numbers.len() == 1 {
             return is_own(id.sensor).then(|| Part::whole(id.sensor));
         }

@@ -5,11 +5,11 @@ use std::ops::Range;
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
-use tiertrack_protocol::notes::DepotNote;
+use tiertrack_protocol::notes::{DepotNote, Sight};
 use tiertrack_protocol::relay::Outcome;
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::{Selector, Tuning};
-use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText, RunEnd, Stage};
+use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText, RunEnd, Stage, UnlessText};
 
 use super::*;
 use crate::{Change, Command, Delivered, LeaderClock};
@@ -63,7 +63,7 @@ fn event(second: Time, stage: Stage) -> ExcursionEvent {
 fn depot_note(start: Time, written: Time) -> DepotNote {
     let acknowledgement = Acknowledgement { by: "staff".into(), at: at(written), note: written.to_string() };
     let (excursion, sensor, rule, to) = (String::new(), "fridge".into(), "r".into(), at(written));
-    DepotNote { excursion, sensor, rule, from: at(start), to, listed_to: to, acknowledgement }
+    DepotNote { excursion, sensor, rule, from: at(start), to, listed_to: to, acknowledgement, sight: Sight::default() }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -75,11 +75,15 @@ struct Story {
     windows: Vec<Range<Time>>,
     /// From then on it is no spare.
     relabel: Option<Time>,
+    /// Other changes of fleet.
+    fleets: Vec<(Time, Fleet)>,
     outage: Range<Time>,
     notes: Vec<Time>,
     /// Those of every note at the roots. Otherwise each has its own.
     words: Option<&'static str>,
     depot_notes: Vec<Time>,
+    /// What the author of each note saw.
+    sight: Sight,
     /// When late readings come, and the whole run that they show.
     late: Option<(Time, Range<Time>)>,
 }
@@ -106,7 +110,9 @@ impl Story {
             state.apply(Command::Tick { clock, root: 1, time: at(second), is_behind: false, lacks_time: false });
             let windows = self.windows.iter().filter(|it| it.start == second).cloned().map(window);
             let relabel = (self.relabel == Some(second)).then(|| Change::ApplyFleet(fleet("vaccines").into()));
-            windows.chain(relabel).for_each(|it| change(&mut state, second, it));
+            let fleets =
+                self.fleets.iter().filter(|it| it.0 == second).map(|it| Change::ApplyFleet(it.1.clone().into()));
+            windows.chain(relabel).chain(fleets).for_each(|it| change(&mut state, second, it));
             events.extend(self.stages(second).map(|stage| event(second, stage)));
             if !self.outage.contains(&second) {
                 self.report(&mut state, second, &std::mem::take(&mut events));
@@ -114,7 +120,11 @@ impl Story {
             if self.notes.contains(&second) {
                 let ids = state.excursions.newest_first(None, false).map(|it| it.0).collect();
                 let note = self.words.map_or(second.to_string(), String::from);
-                change(&mut state, second, Change::Acknowledge { ids, note });
+                change(
+                    &mut state,
+                    second,
+                    Change::Acknowledge { ids, note, seen_at: Some(at(second) - self.sight.age) },
+                );
             }
             for (id, _, page) in state.pages().owed(at(second)).filter(|it| !it.2.is_held) {
                 if !page.is_taken && !page.is_paid {
@@ -131,7 +141,7 @@ impl Story {
     fn report(&self, state: &mut State, second: Time, events: &[ExcursionEvent]) {
         report(state, 0, second, events);
         for &written in self.depot_notes.iter().filter(|&&it| it <= second) {
-            state.take_depot_note(0, &depot_note(self.warm.start, written));
+            state.take_depot_note(0, &DepotNote { sight: self.sight, ..depot_note(self.warm.start, written) });
         }
     }
 
@@ -175,6 +185,43 @@ fn a_maintenance_holds_a_sensor_only_while_that_has_its_labels() {
 }
 
 #[test]
+fn a_maintenance_holds_a_sensor_just_while_the_fleet_has_its_column() {
+    let renamed = Fleet { sensor_labels: vec!["use".into()], ..fleet("spare") };
+    let repair = Story { fleets: vec![(60, renamed.clone())], notes: vec![50], ..warm(35..999) };
+    assert_eq!(repair.clone().under(30..250).pages(), [60]);
+    let unheard = Story { outage: 20..100, depot_notes: vec![45], ..repair.clone() };
+    assert_eq!(unheard.under(30..55).pages(), [100]);
+    let fleets = vec![(60, renamed), (90, fleet("spare"))];
+    assert_eq!(Story { fleets: fleets.clone(), ..repair }.under(30..250).pages(), [60, 250]);
+    assert_eq!(Story { fleets, outage: 20..100, ..warm(65..80) }.under(30..250).pages(), [100]);
+}
+
+#[test]
+fn a_run_that_a_logger_brings_from_its_last_depot_is_excused_only_by_a_maintenance_there() {
+    for (depot, is_owed) in [("d", false), ("other", true)] {
+        let (mut state, mut moved, mut add) = (founded(), fleet("spare"), window(5..200));
+        let Change::Maintain(Maintenance::Add(window)) = &mut add else { unreachable!() };
+        (window.labels, moved.sensors[0].depot) = (Selector([("depot".into(), depot.into())].into()), "other".into());
+        change(&mut state, 5, add);
+        change(&mut state, 50, Change::ApplyFleet(moved.into()));
+        report(&mut state, 1, 60, &[event(60, Stage::Found { start: at(20), end: RunEnd::At(at(40)) })]);
+        assert_eq!(state.pages().owed(at(70)).any(|it| !it.2.is_held), is_owed, "{depot}");
+    }
+}
+
+#[test]
+fn a_relabelled_logger_is_waited_for_only_as_long_as_it_now_takes_to_upload() {
+    let logger = |kind, wait: &str| {
+        let mut fleet = fleet(kind);
+        fleet.sensor_labels.push("uploads_every".into());
+        fleet.sensors[0].labels.push(wait.into());
+        fleet
+    };
+    let fleets = vec![(1, logger("spare", "1h")), (20, logger("vaccines", "1h")), (25, logger("vaccines", "1m"))];
+    assert_eq!(Story { fleets, defrost_to: Some(30), ..warm(10..999) }.pages(), [101]);
+}
+
+#[test]
 fn a_maintenance_cancels_no_page_for_the_time_before_it() {
     assert_eq!(Story { outage: 5..40, ..warm(10..20) }.under(30..200).pages(), [40]);
     assert_eq!(Story { outage: 5..40, ..warm(10..35) }.under(30..200).pages(), [200]);
@@ -212,6 +259,84 @@ fn late_readings_void_a_note_only_if_they_take_its_excursion_out_of_a_maintenanc
 fn a_note_at_a_cut_off_depot_stops_a_page_only_if_that_was_not_held() {
     let noted_at = |second| Story { outage: 20..100, depot_notes: vec![second], ..warm(35..999) }.under(30..60);
     assert_eq!([50, 70].map(|second| noted_at(second).pages()), [vec![100], vec![]]);
+}
+
+#[test]
+fn a_note_that_was_long_on_its_way_is_judged_by_when_it_was_written() {
+    for (age, pages) in [(15_000, vec![60]), (0, vec![])] {
+        let story = Story { sight: Sight { age, ..Sight::default() }, ..warm(35..999) }.under(30..60);
+        assert_eq!(Story { notes: vec![60], ..story.clone() }.pages(), pages);
+        assert_eq!(Story { depot_notes: vec![60], ..story.clone() }.pages(), pages);
+        let (_, state) = Story { notes: vec![55, 70], words: Some("seen"), ..story }.play();
+        assert_eq!(state.pages().owed(at(LAST)).any(|it| it.2.is_taken), age == 0);
+    }
+}
+
+#[test]
+fn a_note_on_what_a_cut_off_depot_showed_as_explained_or_over_stops_no_page() {
+    let unheard = Story { outage: 1..100, depot_notes: vec![40], late: Some((70, 2..999)), ..Story::default() };
+    let (explained, over) = (Sight { was_explained: true, ..unheard.sight }, Sight { was_over: true, ..unheard.sight });
+    let defrost = Story { warm: 10..999, defrost_to: Some(50), sight: explained, ..unheard.clone() };
+    for story in [defrost, Story { warm: 10..20, sight: over, ..unheard.clone() }] {
+        let (pages, state) = story.play();
+        assert_eq!((pages, state.excursions.unacknowledged()), (vec![100], 1));
+    }
+    assert!(Story { warm: 10..20, sight: over, late: None, ..unheard }.pages().is_empty());
+}
+
+#[test]
+fn a_run_that_two_versions_of_a_rule_find_pages_as_the_one_that_was_in_force() {
+    let (start, end) = (at(40), at(60));
+    let in_order = [Stage::Confirmed(start), Stage::Ended(end)];
+    let late = [Stage::Found { start, end: RunEnd::At(end) }];
+    for (stages, edited_at) in [&in_order[..], &late].into_iter().cartesian_product([30, 80]) {
+        let (mut state, strict) = (founded(), founded().catalog.rules.get(0).unwrap().text.clone());
+        let unless = UnlessText { when: "value = 1".into(), same: "depot".into(), grace: None, at_most: None };
+        let lenient = RuleText { unless: Some(unless), severity: Some("warning".into()), ..strict.clone() };
+        change(&mut state, 1, Change::PutRule { name: "r".into(), text: lenient });
+        report(&mut state, 0, 10, &[]);
+        change(&mut state, edited_at, Change::PutRule { name: "r".into(), text: strict });
+        let found = stages.iter().copied().cartesian_product([1, 2]);
+        let all = found.chain([(Stage::Explained { from: start, to: start, until: at(900) }, 1)]);
+        report(&mut state, 0, 100, &Vec::from_iter(all.map(|(it, rule)| ExcursionEvent { rule, ..event(60, it) })));
+        let severities = Vec::from_iter(state.pages().owed(at(100)).map(|it| it.1.severity.clone()));
+        assert_eq!((state.excursions.count, severities), (1, Vec::from_iter((edited_at < 40).then_some(None))));
+    }
+}
+
+#[test]
+fn a_run_that_was_cut_when_its_depot_was_let_go_goes_on_in_what_that_hands_over() {
+    let (mut state, start) = (founded(), at(10));
+    let stages = [Stage::Confirmed(start), Stage::Explained { from: start, to: start, until: at(30) }];
+    report(&mut state, 0, 20, &stages.map(|stage| event(15, stage)));
+    state.cut_excursions(0, at(20), true);
+    let worse = ExcursionEvent { extremes: Some(Extremes::of(30_000)), ..event(50, Stage::Ended(at(50))) };
+    let after = [(25, &[][..]), (60, &[worse]), (70, &[])].map(|(second, events)| {
+        report(&mut state, 0, second, events);
+        let (_, it) = state.excursions.newest_first(None, false).exactly_one().ok().unwrap();
+        (it.end, it.is_cut, it.extremes.max, state.pages().owed(at(second)).count())
+    });
+    let whole = (Some(at(50)), false, 30_000, 1);
+    assert_eq!(after, [(Some(at(25)), true, 9000, 0), whole, whole]);
+}
+
+#[test]
+fn a_run_that_a_relabel_cut_stays_its_first_owners_once_its_rule_has_gone() {
+    let mut state = founded();
+    let put = |state: &mut State, second| {
+        let when = format!("kind = 'spare' AND value > -{second}");
+        let text = RuleText { when, held_for: "5s".into(), ..RuleText::default() };
+        change(state, second, Change::PutRule { name: "r".into(), text });
+        [0, 1].into_iter().for_each(|depot| report(state, depot, second + 5, &[]));
+    };
+    put(&mut state, 1);
+    report(&mut state, 0, 20, &[ExcursionEvent { rule: 1, ..event(15, Stage::Confirmed(at(10))) }]);
+    change(&mut state, 30, Change::ApplyFleet(fleet("vaccines").into()));
+    [40, 50, 60].into_iter().for_each(|second| put(&mut state, second));
+    let (all, (id, _)) = (state.excursions_with_owners(), state.excursions.newest_first(None, false).next().unwrap());
+    let sees = |kind: &str| all.parts(&Selector([("kind".into(), kind.into())].into()))(id).map(|it| it.is_whole);
+    assert!(state.catalog.rules.get(id.rule).is_none());
+    assert_eq!(["spare", "vaccines"].map(sees), [Some(true), None]);
 }
 
 #[test]

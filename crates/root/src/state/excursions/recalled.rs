@@ -6,24 +6,26 @@ use itertools::Itertools;
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::Act;
+use tiertrack_protocol::notes::GivenNote;
 use tiertrack_protocol::timing::{CLOCK_TOLERANCE, STALE_AFTER};
 use tiertrack_query::{DepotId, ExcursionEvent, RuleId, SensorNo, Time};
 
-use super::{Acknowledgement, ExcursionId};
+use super::ExcursionId;
 use crate::State;
 
 /// In order. Each waits for its excursions to be listed again.
-pub(in crate::state) type RecalledNotes = Vec<(Vec<ExcursionId>, Acknowledgement)>;
+pub(in crate::state) type RecalledNotes = Vec<(Vec<ExcursionId>, GivenNote)>;
 
 impl State {
-    pub(super) fn record_note(&mut self, ids: &[ExcursionId], given: &Acknowledgement) {
+    pub(super) fn record_note(&mut self, ids: &[ExcursionId], given: &GivenNote) {
         let titles = ids.iter().map(|&id| self.title_of(id)).join(", ");
         self.audit_note(&titles, given);
         let excursions = ids.iter().map(|id| (id.start, id.depot, id.sensor, id.rule)).collect();
-        self.record_new(given.by.clone(), given.at, Act::Acknowledged { excursions, titles, note: given.note.clone() });
+        let GivenNote { by, at, note, seen_at } = given.clone();
+        self.record_new(by, at, Act::Acknowledged { excursions, titles, note, seen_at });
     }
 
-    fn audit_note(&mut self, titles: &str, given: &Acknowledgement) {
+    fn audit_note(&mut self, titles: &str, given: &GivenNote) {
         let what = format!("acknowledged {titles}: {}", given.note);
         self.access.record(AuditEntry { time: given.at, who: given.by.clone(), what });
     }
@@ -33,18 +35,18 @@ impl State {
         &mut self,
         excursions: Vec<(Time, DepotId, SensorNo, RuleId)>,
         titles: &str,
-        given: Acknowledgement,
+        given: GivenNote,
     ) {
         self.audit_note(titles, &given);
         let ids = excursions.into_iter().map(|(start, depot, sensor, rule)| ExcursionId { start, depot, sensor, rule });
-        let waiting = self.attach(vec![(ids.collect(), given)], State::add_again);
+        let waiting = self.attach(vec![(ids.collect(), given)], State::add_note);
         self.catch_up.audited_notes.extend(waiting);
     }
 
     /// Call in the command that lists an excursion, so that one which had been taken does not page again, and at each tick.
     pub(in crate::state) fn attach_recalled_notes(&mut self) {
         let notes = std::mem::take(&mut self.catch_up.audited_notes);
-        self.catch_up.audited_notes = self.attach(notes, State::add_again);
+        self.catch_up.audited_notes = self.attach(notes, State::add_note);
         // A migration's wait until its end, so that a note on several depots' excursions is one entry of the audit log.
         if !self.is_catching_up() {
             let notes = std::mem::take(&mut self.catch_up.acknowledgements);
@@ -54,11 +56,7 @@ impl State {
     }
 
     /// Returns what must still wait.
-    fn attach(
-        &mut self,
-        mut notes: RecalledNotes,
-        add: fn(&mut State, &[ExcursionId], &Acknowledgement),
-    ) -> RecalledNotes {
+    fn attach(&mut self, mut notes: RecalledNotes, add: fn(&mut State, &[ExcursionId], &GivenNote)) -> RecalledNotes {
         notes.retain_mut(|(ids, given)| {
             let mut listed = Vec::new();
             ids.retain(|&id| self.listed_again(id, given.at).map(|found| listed.push(found)).is_none());
@@ -68,16 +66,6 @@ impl State {
             !ids.is_empty()
         });
         notes
-    }
-
-    fn add_again(&mut self, ids: &[ExcursionId], given: &Acknowledgement) {
-        for &id in ids {
-            if self.excursions.get(id).is_some_and(|it| it.notes().any(|it| it.repeats(given))) {
-                self.excursions.note_repeat(id, given.at);
-            } else {
-                self.excursions.add_note(id, given.clone().into());
-            }
-        }
     }
 
     /// The excursion with this id. Once its depot has told of all that it had when the note was made, any that has the start of that run will do.

@@ -138,6 +138,7 @@ fn describe(ExcursionList { excursions, next }: ExcursionList) -> String {
         let end = end + if it.explained { " (explained)" } else { "" };
         let notes = Vec::from_iter(it.acknowledgements.iter().map(|it| format!("{}: {}", it.by, it.note)));
         let answer = if notes.is_empty() { "-".into() } else { notes.join("; ") };
+        let answer = answer + if it.needs_new_note { " (needs a new note)" } else { "" };
         [it.id, it.sensor, it.depot, it.rule, worst, limit.unwrap_or("-".into()), rfc3339(it.start), end, answer]
     };
     let headings = ["id", "sensor", "depot", "rule", ">worst", ">limit", "start", "end", "acknowledged"];

@@ -49,7 +49,7 @@ pub fn subject<'a>(listing: &'a Listing, it: &'a LocalExcursion) -> Subject<'a> 
         rule: &it.rule,
         extent: it.extent,
         is_explained: it.is_explained,
-        is_acknowledged: listing.notes_on(&it.id).next().is_some(),
+        is_acknowledged: listing.is_acknowledged(it),
     }
 }
 

@@ -19,6 +19,7 @@ use super::listing::describe;
 use super::mqtt::Broker;
 use super::task::Handle;
 use crate::client::{builder_trusting, parse_url, system_authorities};
+use crate::daemon::excursions::ListedExcursion;
 
 /// A receiver that has not answered in this time is tried again.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -71,6 +72,9 @@ async fn follow(task: Handle, sender: watch::Sender<Bytes>) {
     while !sender.is_closed() && listings.changed().await.is_ok() {
         let Some(listing) = listings.borrow_and_update().clone() else { continue };
         let open = describe(&listing, |it| it.extent.end.is_none() && !it.is_explained);
+        // A siren is hushed by this field.
+        let open =
+            open.map(|it| ListedExcursion { acknowledged: it.acknowledged.filter(|_| !it.needs_new_note), ..it });
         let body = Bytes::from(serde_json::json!({ "open": Vec::from_iter(open) }).to_string());
         sender.send_if_modified(|old| std::mem::replace(old, body.clone()) != body);
     }

@@ -17,7 +17,7 @@ use tiertrack_depot::{
 use tiertrack_log::{DiskLog, Lookup, Reader, Scrub};
 use tiertrack_protocol::DepotConfig;
 use tiertrack_protocol::inquiry::Sample;
-use tiertrack_protocol::notes::Acknowledgement;
+use tiertrack_protocol::notes::{Acknowledgement, GivenNote};
 use tiertrack_protocol::rejections::{Reason, Rejections};
 use tiertrack_protocol::time::ClockOffset;
 use tiertrack_query::{Layout, Log, Time, Version};
@@ -395,7 +395,7 @@ impl Handle {
     }
 
     /// See [`LocalExcursions::acknowledge`].
-    pub async fn acknowledge(&self, ids: Vec<String>, given: Acknowledgement) -> Result<Acknowledgement, NoteError> {
+    pub async fn acknowledge(&self, ids: Vec<String>, given: GivenNote) -> Result<Acknowledgement, NoteError> {
         self.call(move |task| {
             task.excursions.acknowledge(&ids, &given, &mut task.folder).inspect(|_| task.show_listing())
         })

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use tiertrack_protocol::TokenHash;
+use tiertrack_query::Time;
 use tiertrack_root::{Change, ExcursionId, Outcome};
 
 use super::Root;
@@ -41,6 +42,7 @@ impl Root {
         who: &Author,
         ids: Vec<ExcursionId>,
         note: String,
+        seen_at: Option<Time>,
     ) -> Result<Outcome, ApiError> {
         let mut allowances = self.turns.acknowledgement.lock().await;
         let bytes = ENTRY_BYTES + ids.len() * (ID_BYTES + note.len());
@@ -48,7 +50,7 @@ impl Root {
             let why = "this token has acknowledged more in a day than a person could; wait, or use another token";
             return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, why));
         }
-        self.change(who, Change::Acknowledge { ids, note }).await
+        self.change(who, Change::Acknowledge { ids, note, seen_at }).await
     }
 }
 

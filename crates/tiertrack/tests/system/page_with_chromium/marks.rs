@@ -3,8 +3,8 @@
 use serde_json::json;
 
 use super::{go, sign_in};
-use crate::common::{Browser, Network, now, succeeded, until};
-use crate::on_site::{await_excursion, fleet_with_defrosts, warm_up};
+use crate::common::{Browser, DEPOTS, Network, now, succeeded, until};
+use crate::on_site::{await_excursion, defrosting, fleet_with_defrosts, warm_up};
 
 /// With the id of an open excursion of `t1`.
 fn warm() -> (Network, String) {
@@ -43,6 +43,18 @@ fn a_charts_mark_of_maintenance_stands_just_while_that_holds_and_one_of_no_senso
 }
 
 #[test]
+fn the_mark_of_maintenance_goes_by_the_labels_that_a_sensor_has_now() {
+    let (network, _) = warm();
+    let window = json!({"labels": {"region": "workshop"}, "to": now() + 3_600_000, "note": "New seals"});
+    network.api("r1").post("/api/v1/maintenance", &window).unwrap();
+    let folder = network.path("relabelled");
+    fleet_with_defrosts(&folder);
+    std::fs::write(folder.join("depots.csv"), DEPOTS.replace("north", "workshop")).unwrap();
+    succeeded(network.cli("r1", &["fleet", "apply", folder.to_str().unwrap(), "--yes"]));
+    sign_in(&network, &network.token).see(".excursion .badge", "in maintenance");
+}
+
+#[test]
 fn words_that_are_written_again_are_another_note() {
     let (network, _) = warm();
     let mut page = sign_in(&network, &network.token);
@@ -63,4 +75,25 @@ fn an_answer_says_that_it_has_windows_before_those_on_show() {
     let mut page = sign_in(&network, &network.token);
     go(&mut page, "#/answers?query=daily");
     page.see(".rows .note", &format!("it began on {from}"));
+}
+
+#[test]
+fn a_note_that_the_browser_kept_through_the_end_of_a_defrost_is_asked_for_again() {
+    let mut network = Network::start_with(fleet_with_defrosts, &["--no-sensors"]);
+    let (sensors, mut page) = (defrosting(&network), sign_in(&network, &network.token));
+    until("all are explained", || page.texts(".excursion.answered").len() == 3);
+    page.click("button", "Add a note");
+    page.fill("[name=note]", "only the defrost");
+    network.kill("r1");
+    page.click("button", "Save");
+    page.see(".unsaved", "is not saved yet");
+    page.open("about:blank");
+    ["door1", "door2", "door3"].into_iter().for_each(|door| sensors.set(door, 0.0));
+    network.restart("r1");
+    for probe in ["t1", "t2", "t3"] {
+        await_excursion(&network, "r1", &format!("sensor={probe}&explained=false"));
+    }
+    page.open(&format!("{}/#token={}", network.node("r1").http, network.token));
+    page.see(".excursion .notes li", "only the defrost");
+    page.see("button", "Acknowledge these 3");
 }

@@ -8,7 +8,7 @@ use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use tiertrack_depot::NoteError;
-use tiertrack_protocol::notes::Acknowledgement;
+use tiertrack_protocol::notes::{Acknowledgement, GivenNote};
 
 use super::Api;
 use super::access::Visitor;
@@ -58,8 +58,8 @@ pub async fn acknowledge(
     body: Body,
 ) -> Result<Json<Acknowledgement>, ApiError> {
     visitor.as_author()?;
-    let Note { note } = read(body).await?;
-    save(&api, head, NoteForMany { ids: vec![id], note }).await.map(Json)
+    let Note { note, seen_at } = read(body).await?;
+    save(&api, head, NoteForMany { ids: vec![id], note, seen_at }).await.map(Json)
 }
 
 /// Acknowledge several with one note, or none of them
@@ -91,7 +91,7 @@ async fn save(api: &Api, mut head: Parts, request: NoteForMany) -> Result<Acknow
             check_may_note(*own.get(id).ok_or_else(|| ApiError::not_found(NoteError::Unknown(id.clone())))?)?;
         }
     }
-    let given = Acknowledgement { by, at: api.task.date(), note: request.note };
+    let given = GivenNote { by, at: api.task.date(), note: request.note, seen_at: request.seen_at };
     api.task.acknowledge(request.ids, given).await.map_err(|error| match &error {
         NoteError::Unknown(_) => ApiError::not_found(error),
         NoteError::NoRoom(_) => ApiError::bad_request(error),

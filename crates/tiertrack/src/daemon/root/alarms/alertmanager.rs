@@ -41,6 +41,8 @@ const REST_PER_LIST: u32 = 9;
 const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 const DROPPING: &str =
     "it accepts alerts and drops them, for being past a limit such as --alerts.per-alertname-limit; raise that";
+const FAILING: &str = "some of its notifications have been failing for hours, so alerts that are over go on firing; mend or \
+    remove the receiver that its log names";
 const ALERTS_PATH: &str = "/api/v2/alerts";
 const MOST_REDIRECTS: usize = 10;
 const ALERTS_A_REQUEST: usize = 500;
@@ -126,8 +128,9 @@ impl Alertmanager {
                 // With nothing to say it sends an empty list now and then, so that a wrong address shows before it matters.
                 if !alerts.is_empty() || repeat {
                     self.post(&alerts).await?;
-                    root.alarm_health
-                        .delivered(&host, if contact.is_dropping() { Err(DROPPING.into()) } else { Ok(()) });
+                    let fault =
+                        contact.is_dropping().then_some(DROPPING).or(contact.keeps_failing().then_some(FAILING));
+                    root.alarm_health.delivered(&host, fault.map_or(Ok(()), |why| Err(why.into())));
                 }
                 if repeat && swept_at.is_none_or(|at| !contact.is_unbroken_since(at)) {
                     swept_at = self.end_leftovers(root, &contact).await.unwrap_or(false).then(Instant::now);

@@ -24,9 +24,9 @@ const TIMERS: [(&str, Duration); 2] =
 const PEER_WAIT: Duration = Duration::from_secs(15);
 /// However short its timers are, it waits 10 s for a receiver that hangs before it counts a failure. This is twice that.
 const FIRES_AT_LEAST: Duration = Duration::from_secs(20);
-/// Its counters do not say whose notification failed. While others succeed, it may be someone else's receiver that is broken,
-/// so an alert is then in doubt after this long. By default Alertmanager pages again after four hours.
-const WAITS_AMONG_SUCCESSES: Duration = Duration::from_secs(3 * 3600);
+/// Its counters do not say whose notification failed, so one broken receiver keeps every alert firing. Operators are told of that
+/// after this long. By default Alertmanager pages again after four hours.
+const FAILS_UNREMARKED: Duration = Duration::from_secs(3 * 3600);
 /// Its timers may run this late.
 const LOOK_SLACK: Duration = Duration::from_secs(2);
 /// Its time is known only to the second, and is that of a reply which took a while to come.
@@ -56,6 +56,8 @@ pub struct Contact {
     dropped_at: Option<Instant>,
     /// The first success after the last time in which a whole wait had none.
     succeeding_since: Option<Instant>,
+    /// The same of failures.
+    failing_since: Option<Instant>,
 }
 
 /// What has come of an alert that is firing.
@@ -121,6 +123,7 @@ impl Contact {
             succeeded_at: last.and_then(|last| last.succeeded_at),
             dropped_at: last.and_then(|last| last.dropped_at),
             succeeding_since: last.and_then(|last| last.succeeding_since),
+            failing_since: last.and_then(|last| last.failing_since),
         };
         notifications.into_iter().for_each(|counts| contact.count(counts));
         contact
@@ -129,11 +132,14 @@ impl Contact {
     /// Takes in the counts that were read at `asked_at`.
     fn count(&mut self, now: Notifications) {
         let (Some(before), at) = (self.notifications.replace(now), Some(self.asked_at)) else { return };
+        if self.failed_at.is_some_and(|last| self.asked_at - last > self.fires_for) {
+            self.failing_since = None;
+        }
         if now.dropped > before.dropped {
             (self.dropped_at, self.failed_at) = (at, at);
         }
         if now.failed > before.failed {
-            self.failed_at = at;
+            (self.failed_at, self.failing_since) = (at, self.failing_since.or(at));
         }
         if now.succeeded > before.succeeded {
             if self.succeeded_at.is_none_or(|last| self.asked_at - last > self.fires_for) {
@@ -146,6 +152,11 @@ impl Contact {
     /// Whether it has lately answered 200 for alerts that it did not keep. Each is sent again within that time.
     pub fn is_dropping(&self) -> bool {
         self.dropped_at.is_some_and(|at| self.asked_at - at <= FIRES_AT_LEAST)
+    }
+
+    /// Whether its notifications have been failing for hours, with no pause in which an alert could be seen to page.
+    pub fn keeps_failing(&self) -> bool {
+        self.failing_since.is_some_and(|at| self.asked_at - at >= FAILS_UNREMARKED)
     }
 
     pub fn age(&self) -> Duration {
@@ -196,11 +207,10 @@ impl Contact {
             Muting::Hidden => false,
             Muting::Watched(_) | Muting::Unasked => return Paging::Blocked,
         };
-        let in_doubt_if = |may_have_paged| if may_have_paged { Paging::InDoubt } else { Paging::Blocked };
         if self.failed_at.is_some_and(|at| !has_lasted(at, self.asked_at)) {
-            let may_be_anothers = self.succeeded_at.is_some_and(|at| has_lasted(firing_since, at));
-            return in_doubt_if(may_be_anothers && self.asked_at - firing_since >= WAITS_AMONG_SUCCESSES);
+            return Paging::Blocked;
         }
+        let in_doubt_if = |may_have_paged| if may_have_paged { Paging::InDoubt } else { Paging::Blocked };
         match (self.notifications, muting) {
             (None, _) => Paging::InDoubt,
             // When quiet hours end, each group is notified in its own time.
@@ -331,23 +341,26 @@ mod tests {
     }
 
     #[test]
-    fn an_alert_waits_for_a_receiver_that_is_down_but_not_for_ever_for_someone_elses() {
+    fn an_alert_waits_for_a_receiver_that_is_down() {
         assert_eq!(after(&[(7, 0), (7, 1)]), Paged, "failures from before it fired");
         assert_eq!(after(&[(0, 0), (1, 0), (2, 0), (3, 0), (4, 0), (5, 0)]), Blocked, "nobody has been reached");
         assert_eq!(after(&[(0, 0), (1, 0), (2, 0), (2, 1)]), Paged, "the receiver is back");
         assert_eq!(after(&[(0, 0), (1, 1), (2, 2)]), Blocked, "either receiver may be ours");
     }
 
-    /// An alarm's alert stops being owed once it is in doubt.
     #[test]
-    #[should_panic(expected = "its own receiver may be the one that is down")]
-    fn known_issue_an_alarm_is_taken_to_have_paged_while_only_some_notifications_fail() {
-        assert!(after(&[(0, 0), (1, 1), (2, 2), (3, 3)]) < InDoubt, "its own receiver may be the one that is down");
+    fn an_alert_has_not_paged_while_any_notification_fails_and_operators_are_told_in_the_end() {
+        let mut story = Story::with_config("");
+        for turn in 1..=250 {
+            let second = 300 * u64::from(turn);
+            assert!(story.read(second, (turn, turn), &[]) < InDoubt, "its own receiver may be the one that is down");
+            assert_eq!(story.contact.keeps_failing(), second > 3 * HOUR);
+        }
+        assert_eq!((story.read(24 * HOUR, (250, 251), &[]), story.contact.keeps_failing()), (Paged, false));
     }
 
     #[test]
-    fn an_alert_is_in_doubt_after_hours_in_which_only_some_notifications_fail_or_if_a_proxy_hides_them() {
-        assert_eq!(after(&[(0, 0), (1, 1), (2, 2), (3, 3)]), InDoubt);
+    fn an_alert_is_in_doubt_if_a_proxy_hides_what_has_come_of_it() {
         let mut story = Story::with_config(SHORT);
         assert_eq!(story.read(60, (0, 0), &[]), Paged);
         let without_counts =

@@ -8,8 +8,8 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use tiertrack_protocol::Selector;
-use tiertrack_query::Catalog;
-use tiertrack_root::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Excursions, Outcome};
+use tiertrack_query::{Catalog, Time};
+use tiertrack_root::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Excursions, Outcome, Pages};
 
 use super::{Refusal, Responder, ScopedViewer, parse};
 use crate::daemon::excursions::{ExcursionCounts, Filter, Note, NoteForMany, Subject, check_may_note};
@@ -23,6 +23,7 @@ impl ListedExcursion {
         ListedExcursion {
             labels: labels(catalog, id),
             listed_at: it.listed_at,
+            severity: record.rule_that_pages(id).severity().into(),
             ..ListedExcursion::of(record.text_of(catalog, id), subject(catalog, record, id, it), it.limit, it.notes())
         }
     }
@@ -44,7 +45,12 @@ fn subject<'a>(catalog: &'a Catalog, record: &'a ExcursionRecord, id: ExcursionI
     }
 }
 
-fn select(all: &Excursions, (only, reader): (&Selector, &str), filter: &Filter) -> Result<ExcursionList, ApiError> {
+fn select(
+    all: &Excursions,
+    (pages, now): (&Pages, Time),
+    (only, reader): (&Selector, &str),
+    filter: &Filter,
+) -> Result<ExcursionList, ApiError> {
     let Excursions { catalog, record, .. } = all;
     let place_of = |(id, start): (&str, _)| {
         let id = record.ids_of(catalog, &[id.into()]).map_err(ApiError::bad_request)?[0];
@@ -64,12 +70,17 @@ fn select(all: &Excursions, (only, reader): (&Selector, &str), filter: &Filter) 
     } else {
         Box::new(record.newest_first(before, (filter.acknowledged, filter.explained) == (Some(false), Some(false))))
     };
-    let mut part_of = all.parts(only);
+    let (mut part_of, mut holding) = (all.parts(only), pages.holding(now));
     let found = candidates.filter(|&(id, it)| filter.admits(subject(catalog, record, id, it)));
     Ok(filter.first_page(found.filter_map(|(id, it)| {
         let part = part_of(id)?;
         let labels = labels(catalog, ExcursionId { sensor: part.sensor, ..id });
-        Some(ListedExcursion { labels, ..ListedExcursion::new(catalog, record, id, it) }.narrowed(part, reader))
+        let is_wanted = filter.maintenance == Some(true) && !part.has_passed_on;
+        let maintenance = is_wanted.then_some(id).and_then(&mut holding).map(|window| window.id.clone());
+        Some(
+            ListedExcursion { labels, maintenance, ..ListedExcursion::new(catalog, record, id, it) }
+                .narrowed(part, reader),
+        )
     })))
 }
 
@@ -81,9 +92,9 @@ pub(super) async fn list(
     ScopedViewer(viewer): ScopedViewer,
     Query(filter): Query<Filter>,
 ) -> Result<Json<ExcursionList>, ApiError> {
-    let all = root.glance(|state| state.excursions_with_owners()).await;
-    let (only, reader) = (viewer.only.clone(), viewer.who.clone());
-    viewer.scan(&root, move || select(&all, (&only, &reader), &filter)).await?.map(Json)
+    let (all, pages) = root.glance(|state| (state.excursions_with_owners(), state.pages())).await;
+    let (only, reader, now) = (viewer.only.clone(), viewer.who.clone(), root.time());
+    viewer.scan(&root, move || select(&all, (&pages, now), (&only, &reader), &filter)).await?.map(Json)
 }
 
 /// How many excursions need attention.
@@ -122,8 +133,7 @@ pub(super) async fn acknowledge(
     Path(id): Path<String>,
     body: Bytes,
 ) -> Result<Json<Acknowledgement>, ApiError> {
-    let Note { note } = parse(&body)?;
-    commit(&root, &who, &only, &[id], note).await.map(Json)
+    commit(&root, &who, &only, &[id], parse(&body)?).await.map(Json)
 }
 
 /// Acknowledge several excursions with one note. If any is unknown or has no room for it, none is acknowledged.
@@ -136,7 +146,8 @@ pub(super) async fn acknowledge_many(
 ) -> Result<StatusCode, ApiError> {
     let request: NoteForMany = parse(&body)?;
     request.check()?;
-    commit(&root, &who, &only, &request.ids, request.note).await.map(|_| StatusCode::NO_CONTENT)
+    let NoteForMany { ids, note, seen_at } = request;
+    commit(&root, &who, &only, &ids, Note { note, seen_at }).await.map(|_| StatusCode::NO_CONTENT)
 }
 
 async fn commit(
@@ -144,7 +155,7 @@ async fn commit(
     who: &Author,
     only: &Selector,
     ids: &[String],
-    note: String,
+    Note { note, seen_at }: Note,
 ) -> Result<Acknowledgement, ApiError> {
     let look_up = async || {
         let all = root.glance(|state| state.excursions_with_owners()).await;
@@ -166,7 +177,7 @@ async fn commit(
     }
     let ids = ids?;
     Acknowledgement::check_words(&note).map_err(ApiError::bad_request)?;
-    match root.acknowledge(who, ids, note).await? {
+    match root.acknowledge(who, ids, note, seen_at).await? {
         Outcome::Acknowledged(acknowledgement) => Ok(acknowledgement),
         other => Err(ApiError::internal(format!("the leader answered {other:?}"))),
     }
