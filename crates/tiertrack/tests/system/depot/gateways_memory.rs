@@ -189,6 +189,19 @@ fn each_frame_counts_of_a_device_whose_count_never_rises() {
     }
 }
 
+/// The first frame is heard again 2 s and 3 s later. One of those is sent again after all the rest, and the other only then.
+#[test]
+fn a_frames_repeat_counts_once_however_many_frames_overtake_it() {
+    let (mut network, start) = (start(), now() - 3_600_000);
+    let accepted = |network: &Network, count: u32, second: i64| {
+        hook(network, "lora", uplink(count, start + 1000 * second, 4))["accepted"] == 1
+    };
+    assert_eq!([0, 2].map(|second| accepted(&network, 1, second)), [true, false]);
+    assert!((2..30).all(|count| accepted(&network, count, 5 * i64::from(count))));
+    network.restart("d1");
+    assert_eq!([2, 3, 0].map(|second| accepted(&network, 1, second)), [false; 3]);
+}
+
 /// Moves `t1` to `d2` while neither depot can hear, and waits until that has taken effect.
 fn move_unheard(network: &mut Network) {
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));

@@ -1,68 +1,90 @@
 //! Makes a LoRaWAN frame count once, though its network server delivers it twice, each time under the time at which it was heard.
 //!
-//! The repeat is given the first one's time, so the log takes it for a duplicate. That time goes on disk before the first is logged.
+//! The repeat is given the first one's time, so the log takes it for a duplicate. What each was given goes on disk before it is logged, since
+//! either may be sent again much later.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_depot::Incoming;
-use tiertrack_query::Time;
+use tiertrack_query::{Millis, Time};
 
 use super::side_file::SideFile;
 use crate::daemon::depot::parse::Batch;
 
-/// For each sensor. A repeat can be overtaken by the next frames.
-const MOST_KEPT: usize = 4;
-/// In milliseconds. A device counts afresh when it joins again, so a frame that is alike and further off may be a new one.
-const REPEATS_WITHIN: u64 = 60_000;
+/// Readings, of all sensors together. That is a week of a hundred sensors that report every ten minutes.
+const MOST_KEPT: usize = 100_000;
+/// A device counts afresh when it joins again, so a frame that is alike and further off may be a new one.
+const REPEATS_WITHIN: Millis = 60_000;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Heard {
-    frame: u64,
-    time: Time,
-    value: i64,
-}
+/// A sensor, a frame, a value, and when that was heard.
+type Hearing = (Arc<str>, u64, i64, Time);
 
-/// Whether the device gives each frame the same count, as one may that forgets it in its sleep. That count then tells nothing.
-fn is_stuck(known: &[Heard]) -> bool {
-    matches!(known, [.., one, next] if one.frame >> 32 == next.frame >> 32)
-}
+#[derive(Clone, Serialize, Deserialize)]
+struct Dated(Hearing, Time);
 
 pub struct Frames {
     file: SideFile,
-    /// By sensor, oldest first.
-    latest: HashMap<String, Vec<Heard>>,
+    /// Oldest first.
+    kept: VecDeque<Dated>,
+    dates: BTreeMap<Hearing, Time>,
+    /// By sensor, the counts of its last two frames. A device that forgets its count in its sleep gives each the same, which tells nothing.
+    counts: HashMap<Arc<str>, (Option<u64>, u64)>,
+    /// So many of the last are not on disk yet.
+    unsaved: usize,
 }
 
 impl Frames {
     pub fn open(data: &Path) -> Frames {
-        let mut latest = HashMap::new();
-        Frames { file: SideFile::open(data.join("frames"), |_, (name, it)| _ = latest.insert(name, it)), latest }
+        let mut saved = Vec::new();
+        let file = SideFile::open(data.join("frames"), |_, dated| saved.push(dated));
+        let (kept, dates, counts) = Default::default();
+        let mut frames = Frames { file, kept, dates, counts, unsaved: 0 };
+        saved.into_iter().for_each(|dated| frames.keep(dated));
+        frames
     }
 
     /// Only a reading that `is_valid` is remembered.
     pub fn date(&mut self, batch: &mut Batch, is_valid: impl Fn(Incoming) -> bool) -> io::Result<()> {
-        let (mut updated, mut repeats) = (HashMap::<String, Vec<Heard>>::new(), Vec::new());
+        let mut repeats = Vec::new();
         for (index, Incoming { sensor, time, value }, frame) in batch.framed().filter(|it| is_valid(it.1)) {
-            let known = updated.get(sensor).or(self.latest.get(sensor)).map_or(&[][..], Vec::as_slice);
-            let is_same =
-                |it: &&Heard| (it.frame, it.value) == (frame, value) && it.time.abs_diff(time) < REPEATS_WITHIN;
-            match known.iter().find(is_same).filter(|_| !is_stuck(known)) {
-                Some(first) => repeats.push((index, first.time)),
-                None => {
-                    let kept = &known[known.len().saturating_sub(MOST_KEPT - 1)..];
-                    updated.insert(sensor.to_owned(), [kept, &[Heard { frame, time, value }]].concat());
-                }
+            let hearing = (sensor.into(), frame, value, time);
+            let known = self.dates.get(&hearing).copied();
+            let first = known.or_else(|| self.first_of(&hearing));
+            repeats.extend(first.map(|time| (index, time)));
+            if known.is_none() {
+                self.keep(Dated(hearing, first.unwrap_or(time)));
+                self.unsaved += 1;
             }
         }
-        if !updated.is_empty() {
-            self.file.append(&Vec::from_iter(&updated))?;
-            self.latest.extend(updated);
-            self.file.compact(self.latest.iter());
+        if self.unsaved > 0 && batch.framed().next().is_some() {
+            self.file.append(&Vec::from_iter(self.kept.range(self.kept.len().saturating_sub(self.unsaved)..)))?;
+            self.unsaved = 0;
+            self.file.compact(self.kept.iter());
         }
         repeats.into_iter().for_each(|(index, time)| batch.fix_date(index, time));
         Ok(())
+    }
+
+    fn first_of(&self, (sensor, frame, value, time): &Hearing) -> Option<Time> {
+        self.counts.get(sensor).filter(|(before, last)| *before != Some(*last))?;
+        let at = |offset: Millis| (sensor.clone(), *frame, *value, time.saturating_add(offset));
+        let mut alike = self.dates.range(at(1 - REPEATS_WITHIN)..at(REPEATS_WITHIN));
+        alike.find(|(hearing, dated)| hearing.3 == **dated).map(|(_, &dated)| dated)
+    }
+
+    fn keep(&mut self, Dated(hearing, dated): Dated) {
+        let (sensor, frame, _, time) = &hearing;
+        if *time == dated {
+            self.counts.insert(sensor.clone(), (self.counts.get(sensor).map(|it| it.1), frame >> 32));
+        }
+        self.dates.insert(hearing.clone(), dated);
+        self.kept.push_back(Dated(hearing, dated));
+        for Dated(old, _) in self.kept.drain(..self.kept.len().saturating_sub(MOST_KEPT)) {
+            self.dates.remove(&old);
+        }
     }
 }
