@@ -2,9 +2,10 @@
 
 use std::sync::LazyLock;
 
-use serde_json::{Map, Value};
+use serde_json::Value;
 
 use crate::path::{Path, Scope};
+use crate::repeats::object;
 use crate::{Captures, Extraction, Mapping, Mappings, Site, Unusable, ValueRule};
 
 const ANY_MEASUREMENT: &str = "*";
@@ -16,8 +17,13 @@ pub struct Line<'a> {
 }
 
 impl<'a> Line<'a> {
-    pub fn new(measurement: &'a str, tags: Map<String, Value>, fields: Map<String, Value>) -> Line<'a> {
-        let parts = [("measurement", measurement.into()), ("tags", Value::Object(tags)), ("fields", fields.into())];
+    /// A key may come twice.
+    pub fn new(
+        measurement: &'a str,
+        tags: impl IntoIterator<Item = (String, Value)>,
+        fields: impl IntoIterator<Item = (String, Value)>,
+    ) -> Line<'a> {
+        let parts = [("measurement", measurement.into()), ("tags", object(tags)), ("fields", object(fields))];
         Line { measurement, message: Value::from_iter(parts) }
     }
 }

@@ -59,20 +59,25 @@ impl<'de> Visitor<'de> for Keeper {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Value, A::Error> {
-        let (mut fields, mut replaced) = (Map::new(), Vec::new());
-        while let Some((key, WithRepeats(value))) = entries.next_entry::<String, _>()? {
-            match fields.get_mut(&key).filter(|earlier| !is_blank(earlier)) {
-                Some(_) if is_blank(&value) => {}
-                Some(earlier) => replaced.push((key, std::mem::replace(earlier, value))),
-                None => drop(fields.insert(key, value)),
-            }
-        }
-        // Two probes may read the same, so equal values are one only if nothing else is repeated that tells them apart.
-        if replaced.iter().any(|(key, value)| fields[key] != *value) {
-            fields.extend((1..).zip(replaced).map(|(no, (key, value))| (format!("{key}{MARK}{no})"), value)));
-        }
-        Ok(fields.into())
+        let entries = std::iter::from_fn(|| entries.next_entry().transpose()).collect::<Result<Vec<_>, _>>()?;
+        Ok(object(entries.into_iter().map(|(key, WithRepeats(value))| (key, value))))
     }
+}
+
+pub(crate) fn object(entries: impl IntoIterator<Item = (String, Value)>) -> Value {
+    let (mut fields, mut replaced) = (Map::new(), Vec::new());
+    for (key, value) in entries {
+        match fields.get_mut(&key).filter(|earlier| !is_blank(earlier)) {
+            Some(_) if is_blank(&value) => {}
+            Some(earlier) => replaced.push((key, std::mem::replace(earlier, value))),
+            None => drop(fields.insert(key, value)),
+        }
+    }
+    // Two probes may read the same, so equal values are one only if nothing else is repeated that tells them apart.
+    if replaced.iter().any(|(key, value)| fields[key] != *value) {
+        fields.extend((1..).zip(replaced).map(|(no, (key, value))| (format!("{key}{MARK}{no})"), value)));
+    }
+    fields.into()
 }
 
 /// How many values in a message gave no reading, where a later one under the same key did. `read` has those that gave one.

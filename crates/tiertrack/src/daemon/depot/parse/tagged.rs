@@ -123,5 +123,5 @@ fn as_message<'a>(line: &'a ParsedLine) -> Line<'a> {
         };
         (key.to_string(), value)
     });
-    Line::new(&line.series.measurement, tags.collect(), fields.collect())
+    Line::new(&line.series.measurement, tags, fields)
 }
