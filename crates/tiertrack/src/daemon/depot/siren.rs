@@ -7,13 +7,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reqwest::Url;
+use reqwest::{Response, Url};
 use reqwest::header::CONTENT_TYPE;
 use tokio::sync::watch;
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::listing::describe;
 use super::mqtt::Broker;
@@ -23,6 +24,8 @@ use crate::daemon::excursions::ListedExcursion;
 
 /// A receiver that has not answered in this time is tried again.
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// One such request at a time is left open for so long, since a slow receiver may drop one whose sender has hung up.
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_millis(500);
 /// Linux goes on sending what a closed socket holds for up to 15 minutes.
 const RESENT_FOR: Duration = Duration::from_secs(20 * 60);
@@ -51,10 +54,10 @@ pub fn start(args: Args, task: &Handle, broker: Option<&Arc<Broker>>) -> anyhow:
     for url in args.alarm_webhook {
         let authorities = if url.scheme() == "https" { system_authorities() } else { rustls::RootCertStore::empty() };
         // A redirect would turn the POST into a GET, whose 200 says nothing of the siren.
-        let client = builder_trusting(authorities).timeout(TIMEOUT).redirect(reqwest::redirect::Policy::none());
+        let client = builder_trusting(authorities).timeout(LONGEST_WAIT).redirect(reqwest::redirect::Policy::none());
         let (client, name) = (client.build()?, url.origin().ascii_serialization());
-        let given_up_at = Arc::<Mutex<_>>::default();
-        let post = move |state| post_each(client.clone(), url.clone(), state, given_up_at.clone());
+        let overdue = Arc::<Mutex<_>>::default();
+        let post = move |state| post_each(client.clone(), url.clone(), state, overdue.clone());
         tokio::spawn(keep_telling(name, task.clone(), state.clone(), post));
     }
     if let Some((topic, broker)) = args.alarm_topic.zip(broker.cloned()) {
@@ -96,37 +99,61 @@ where
     }
 }
 
-/// A receiver may still act on a request that was given up, and after the one that replaced it. So the state is repeated while it might.
+type Request = AbortOnDropHandle<reqwest::Result<Response>>;
+
+/// The requests that got no answer in time.
+#[derive(Default)]
+struct Overdue {
+    last_at: Option<Instant>,
+    left_open: Option<Request>,
+}
+
+impl Overdue {
+    fn add(&mut self, request: Request) {
+        self.last_at = Some(Instant::now());
+        if self.left_open.as_ref().is_none_or(Request::is_finished) {
+            self.left_open = Some(request);
+        }
+    }
+}
+
+/// A receiver may still act on an overdue request, and after the one that replaced it. So the state is repeated while it might.
 async fn post_each(
     client: reqwest::Client,
     url: Url,
     mut state: State,
-    given_up_at: Arc<Mutex<Option<Instant>>>,
+    overdue: Arc<Mutex<Overdue>>,
 ) -> anyhow::Result<Infallible> {
-    let give_up = || *given_up_at.lock() = Some(Instant::now());
     loop {
         let body = state.borrow_and_update().clone();
         let request = client.post(url.clone()).header(CONTENT_TYPE, "application/json").body(body).send();
+        let mut request = Request::new(tokio::spawn(request));
         let outdated = async {
             sleep(2 * RETRY).await;
             state.changed().await
         };
         tokio::select! {
-            reply = request => {
+            reply = &mut request => {
+                let reply = reply?;
                 if reply.as_ref().is_err_and(|error| !error.is_connect()) {
-                    give_up();
+                    overdue.lock().add(request);
                 }
                 // The URL may hold a password.
                 let status = reply.map_err(reqwest::Error::without_url)?.status();
                 ensure!(status.is_success(), "it answered {status}");
+                overdue.lock().left_open = None;
+            }
+            () = sleep(TIMEOUT) => {
+                overdue.lock().add(request);
+                bail!("it has not answered in {TIMEOUT:?}");
             }
             changed = outdated => {
                 changed?;
-                give_up();
+                overdue.lock().add(request);
                 continue;
             }
         }
-        let may_be_undone = given_up_at.lock().is_some_and(|at| at.elapsed() < RESENT_FOR);
+        let may_be_undone = overdue.lock().last_at.is_some_and(|at| at.elapsed() < RESENT_FOR);
         tokio::select! {
             changed = state.changed() => changed?,
             () = sleep(TIMEOUT), if may_be_undone => {}
@@ -137,6 +164,23 @@ async fn post_each(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The server drops a request whose sender hangs up, as many do.
+    #[tokio::test]
+    async fn a_receiver_that_is_slower_than_the_changes_hears_of_them() {
+        let (sender, mut bodies) = tokio::sync::mpsc::unbounded_channel();
+        let (states, state) = watch::channel(Bytes::from("warm"));
+        let receive = async move |body: String| {
+            states.send_replace("warmer".into());
+            sleep(TIMEOUT + RETRY).await;
+            sender.send(body).unwrap();
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(receive)).into_future());
+        tokio::spawn(post_each(crate::client::builder().build().unwrap(), url, state, Arc::default()));
+        assert_eq!(tokio::time::timeout(LONGEST_WAIT, bodies.recv()).await.unwrap().unwrap(), "warm");
+    }
 
     #[tokio::test]
     async fn the_state_is_repeated_while_a_request_that_was_given_up_may_yet_land() {

@@ -54,7 +54,7 @@ impl Default for Terms {
 }
 
 pub struct Framing {
-    is_version_5: bool,
+    pub is_version_5: bool,
     pub terms: Terms,
     skipping: usize,
 }

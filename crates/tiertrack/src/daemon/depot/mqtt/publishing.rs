@@ -1,15 +1,16 @@
 //! Publishes the siren's state. It has a connection of its own, since that of the readings stands still while they cannot be logged.
 //!
-//! That is in MQTT 5 if the broker has it. In 3.1.1, a broker may acknowledge a message that it has refused.
+//! That is in MQTT 5 if the broker has it. In 3.1.1, a broker may acknowledge a message that it has refused, so there the message is read back.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use bytes::Bytes;
-use futures_util::{SinkExt, StreamExt};
-use rumqttc::{Packet, Publish, QoS};
+use futures_util::future::Fuse;
+use futures_util::{FutureExt, SinkExt, StreamExt};
+use rumqttc::{Packet, Publish, QoS, Subscribe};
 use tiertrack_query::Time;
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +22,8 @@ use crate::daemon::depot::siren::State;
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// What the broker does not retain is published again so often, for a siren that has only just subscribed.
 const REPEAT_EVERY: Duration = Duration::from_secs(2);
+/// For how long after a subscription a broker may give out an older message than it has acknowledged, as one in a cluster can.
+const SETTLING: Duration = Duration::from_millis(500);
 
 impl Broker {
     /// Publishes the present state, and then each new one. A broker that restarts may forget it, so that ends this too.
@@ -32,9 +35,17 @@ impl Broker {
     ) -> anyhow::Result<Infallible> {
         let mut connection = self.connect_publisher(log_time).await?;
         let Terms { retains, keep_alive, .. } = connection.codec().terms;
+        let mut read_back = Box::pin(Fuse::terminated());
         state.mark_changed();
         loop {
             tokio::select! {
+                retained = &mut read_back => {
+                    let retained: anyhow::Result<anyhow::Result<()>> = retained;
+                    if let Err(error) = retained? {
+                        return Err(self.after_refusal(error, &topic, log_time, state).await);
+                    }
+                    continue;
+                }
                 changed = state.changed() => changed?,
                 () = sleep(REPEAT_EVERY.min(keep_alive / 2)), if !retains => {}
                 () = sleep(keep_alive / 2), if retains => {
@@ -45,12 +56,45 @@ impl Broker {
             }
             let body = state.borrow_and_update().clone();
             if let Err(error) = publish(&mut connection, &topic, body.clone(), true).await {
-                if self.publish_what_it_takes(&topic, log_time, body).await.is_ok_and(|is_taken| is_taken) {
-                    timeout(REPEAT_EVERY / 2, state.changed()).await.ok();
-                }
-                return Err(error);
+                return Err(self.after_refusal(error, &topic, log_time, state).await);
+            }
+            if !connection.codec().is_version_5 {
+                read_back.set(self.read_back(&topic, log_time, body).fuse());
             }
         }
+    }
+
+    /// The outer error is that the broker shows nothing, and the inner that it has kept another message.
+    async fn read_back(&self, topic: &str, log_time: Time, body: Bytes) -> anyhow::Result<anyhow::Result<()>> {
+        let mut has_another = false;
+        let read = async {
+            let mut connection = self.connect_bystander(log_time).await?;
+            let subscribe = Subscribe { pkid: 1, ..Subscribe::new(topic, QoS::AtMostOnce) };
+            connection.send(Outgoing::Plain(Packet::Subscribe(subscribe))).await?;
+            loop {
+                let patience = if has_another { SETTLING } else { REPEAT_EVERY / 2 };
+                match timeout(patience, connection.next()).await?.context(HungUp)?? {
+                    Frame::Message(it, _) if it.payload == body => return anyhow::Ok(()),
+                    Frame::Oversized(it, _) if body.starts_with(&it.payload) => return Ok(()),
+                    Frame::Message(..) | Frame::Oversized(..) => has_another = true,
+                    Frame::Other(_) => {}
+                }
+            }
+        };
+        let outcome = timeout(TIMEOUT, read).await;
+        match outcome {
+            Ok(Ok(())) => Ok(Ok(())),
+            _ if has_another => Ok(Err(anyhow!("it acknowledged the message, and kept an older one"))),
+            _ => bail!("it may have dropped the message, which cannot be read back; let the depot write and read {topic}"),
+        }
+    }
+
+    async fn after_refusal(&self, error: anyhow::Error, topic: &str, log_time: Time, mut state: State) -> anyhow::Error {
+        let body = state.borrow_and_update().clone();
+        if self.publish_what_it_takes(topic, log_time, body).await.is_ok_and(|is_taken| is_taken) {
+            timeout(REPEAT_EVERY / 2, state.changed()).await.ok();
+        }
+        error
     }
 
     /// The list may be too long for the broker, which would go on giving out the last that fitted. Or it may allow no retained message,

@@ -64,12 +64,14 @@ fn await_a_failure(network: &Network) {
     until("it counts a failure", || !network.metrics("d1").contains("tiertrack_depot_siren_failures_total 0"));
 }
 
+fn only_reading(network: &Network) -> String {
+    fs::write(network.path("acl"), "topic read readings/#\n").unwrap();
+    format!("acl_file {}\n", network.path("acl").display())
+}
+
 #[test]
 fn a_sirens_message_that_the_broker_forbids_is_a_failure() {
-    let (network, _broker) = with_a_siren(fleet_with_defrosts, |network| {
-        fs::write(network.path("acl"), "topic read readings/#\n").unwrap();
-        format!("acl_file {}\n", network.path("acl").display())
-    });
+    let (network, _broker) = with_a_siren(fleet_with_defrosts, only_reading);
     until("it says why", || fs::read_to_string(&network.node("d1").log).unwrap().contains("NotAuthorized"));
     await_a_failure(&network);
 }
@@ -98,13 +100,34 @@ fn a_sirens_connection_that_is_given_up_is_reset_and_the_next_takes_its_place_at
 
 #[test]
 fn the_siren_sounds_though_the_list_is_too_long_for_the_broker() {
+    sounds_with_a_long_list(true);
+}
+
+#[test]
+fn the_siren_sounds_though_a_broker_without_mqtt_5_acknowledges_a_long_list_and_drops_it() {
+    sounds_with_a_long_list(false);
+}
+
+#[test]
+fn a_sirens_message_that_a_broker_without_mqtt_5_forbids_in_silence_is_a_failure() {
+    let (mut network, broker) = with_a_siren(fleet_with_defrosts, only_reading);
+    hide_version_5(&mut network, &broker);
+    until("it says why", || fs::read_to_string(&network.node("d1").log).unwrap().contains("cannot be read back"));
+    await_a_failure(&network);
+}
+
+fn sounds_with_a_long_list(has_version_5: bool) {
     let fleet = |folder: &std::path::Path| {
         write_mapped_fleet(folder);
         let lines = String::from_iter((0..40).map(|no| format!("s{no},d1,temperature\n")));
         fs::write(folder.join("sensors.csv"), format!("sensor,depot,kind\nt2,d2,door\n{lines}")).unwrap();
         fs::write(folder.join("rules.toml"), "warm = { when = 'value > 8', for = '5s' }").unwrap();
     };
-    let (network, broker) = with_a_siren(fleet, |_| "message_size_limit 2048\n".into());
+    let (mut network, broker) = with_a_siren(fleet, |_| "message_size_limit 2048\n".into());
+    if !has_version_5 {
+        hide_version_5(&mut network, &broker);
+        network.await_ready("d1");
+    }
     until("all is well", || retained(&broker) == Some(json!({"open": []})));
     let warm = (0..40).flat_map(|no| [10_000, 0].map(|age| reading(&format!("s{no}"), now() - age, 15)));
     network.api("d1").post(READINGS, &warm.collect()).unwrap();
