@@ -67,6 +67,8 @@ pub enum IntakeError {
     TooManyPending,
     #[error("this depot has been retired; read its log on its own machine, with `tiertrack log`")]
     Retired,
+    #[error("this Idempotency-Key has come with another body; give each request a key of its own")]
+    KeyTaken,
     #[error("the log failed: {0}")]
     Log(#[from] io::Error),
 }
@@ -222,7 +224,7 @@ impl<L: Log> Depot<L> {
 
     /// If it leaves a rest, what is logged is the oldest part. Some of that may come after the first item that was left, and is a
     /// duplicate when it is brought again.
-    fn judge_batch(
+    pub(super) fn judge_batch(
         &mut self,
         now: Now,
         origin: Origin,
@@ -279,7 +281,7 @@ impl<L: Log> Depot<L> {
         self.rejections.note(clock, reason, period, why, || format!("{name:.100} read {} at {time}", decimal(value)));
     }
 
-    fn log_draft(
+    pub(super) fn log_draft(
         &mut self,
         now: Now,
         at: Option<Time>,
@@ -304,7 +306,7 @@ impl<L: Log> Depot<L> {
     }
 }
 
-type Item<'a> = Result<Incoming<'a>, Malformed<'a>>;
+pub(super) type Item<'a> = Result<Incoming<'a>, Malformed<'a>>;
 
 /// The items' places. A batch in which no sensor's time falls keeps its order, and of two readings with one time the first stays first.
 fn in_order_of_time(items: &[Item]) -> Vec<usize> {

@@ -88,6 +88,8 @@ pub enum Record {
     FormerWaits(Vec<crate::FormerWait>),
     /// It is never in a depot's log, and adds nothing to a mark. In a copy it may end a batch.
     Proof(Box<Proof>),
+    /// It is logged before the request's readings, so that no copy has any of them without it. No value depends on it.
+    Request(Box<crate::KeyedRequest>),
 }
 
 /// Why a reading is pending.

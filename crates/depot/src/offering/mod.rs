@@ -37,6 +37,7 @@ pub(super) struct Queue {
     passed_over: Option<(Time, u64)>,
     /// Where these strays parted from the log, until one of them has proved new to it.
     parted_at: Option<Time>,
+    requests: super::requests::Unlogged,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +57,10 @@ pub(super) struct Offering {
 }
 
 impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
     pub fn add(&mut self, batches: Vec<Batch>) {
         self.batches.extend(without_resolved(batches));
     }
@@ -205,6 +210,7 @@ impl<L: Log> Depot<L> {
         let own_time = if is_stray { batch.logged_at.min(self.clock.at(now)) } else { batch.logged_at };
         self.save_unsaved_note()?;
         self.log_again(own_time, batch)?;
+        queue.requests.take_from(batch);
         let Some(first) = readings.first() else { return Ok(()) };
 
         let known = self.heard_by(own_time).map_or(0, |heard| heard.sensors);
@@ -219,6 +225,7 @@ impl<L: Log> Depot<L> {
         // Nothing that counts may be in a range that is listed as lost.
         let lost = self.log.tip().facts.lost.iter().filter(|it| it.1 <= self.clock.at(now).max(own_time));
         let logged_at = lost.fold(logged_at, |at, it| if it.0 <= at { at.max(it.1 + 1) } else { at });
+        self.log_requests_again(logged_at, &mut queue.requests, &readings)?;
         let before = self.log.tip().mark.count;
         let (own, suspect) = readings.split_at(readings.len() - pending(Origin::Suspect).count());
         let (credible, ahead) = own.split_at(own.len() - pending(Origin::Ahead).count());

@@ -21,9 +21,14 @@ fn quiet(hubs: usize) -> Plan {
     plan
 }
 
-/// The depot logs one reading and is restarted, so that it reports at once. The root is deaf from the moment that the hub has that.
 fn strand_a_reading(world: &mut World, hub: usize) {
     read(world, 0, 1, 0);
+    strand_a_report(world, hub);
+    assert_eq!(source(world).readings, 0);
+}
+
+/// The depot is restarted, so that it reports at once. The root is deaf from the moment that the hub has that.
+pub(super) fn strand_a_report(world: &mut World, hub: usize) {
     play(world, &[(Action::Kill { node: DEPOT }, 1000), (START, 0)]);
     let writes = |world: &World| world.hub_copies.spared(hub).filter(|write| write.0 == 1).count();
     let (before, until) = (writes(world), world.now + 120_000);
@@ -34,7 +39,6 @@ fn strand_a_reading(world: &mut World, hub: usize) {
     let node = Node::Hub(hub);
     play(world, &[(Action::Unplug { node }, 0), (Action::Kill { node: ROOT }, 0), (WIPE, 1000)]);
     play(world, &[(Action::Start { node }, 0), (Action::Start { node: ROOT }, 20_000)]);
-    assert_eq!(source(world).readings, 0);
 }
 
 /// Its home does not watch that hub, and it keeps no standby there.

@@ -33,6 +33,7 @@ mod future_readings;
 mod holes;
 mod hub_disks;
 mod judges;
+mod keyed_requests;
 mod large_hubs;
 mod last_reports;
 mod listings;

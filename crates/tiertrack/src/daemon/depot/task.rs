@@ -26,7 +26,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::api::Gaps;
 use super::background::Background;
 use super::csv::Selection;
-use super::gateways::Gateways;
+use super::gateways::{Gateways, KeyUse};
 use super::listing::Folder;
 use super::metrics::Metrics;
 use super::parse::{Batch, RequestKey};
@@ -309,9 +309,20 @@ impl Handle {
         .await
     }
 
-    /// See [`Gateways::is_key_taken`].
-    pub async fn is_key_taken(&self, key: RequestKey) -> io::Result<bool> {
-        self.call(move |task| task.gateways.is_key_taken(key)).await
+    /// See [`Gateways::look_up`]. A client would rather be answered a few seconds late than refused.
+    pub async fn look_up(&self, key: RequestKey, may_be_redated: bool) -> Result<KeyUse, IntakeError> {
+        let started = Instant::now();
+        loop {
+            let look = move |task: &mut DepotTask| {
+                task.depot.check_ready()?;
+                let found = task.gateways.look_up(&mut task.depot, clock::now(), Some(key), may_be_redated);
+                Ok(found.inspect_err(|error| task.note_failure(error, "cannot look for a request's key"))?)
+            };
+            match self.call(look).await {
+                Ok(KeyUse::Unknown) if started.elapsed() < FETCH_WAIT / 5 => tokio::time::sleep(FETCH_WAIT / 1000).await,
+                outcome => return outcome,
+            }
+        }
     }
 
     /// See [`Depot::note_queue_taken`].

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use serde_json::{Value, json};
 
@@ -153,18 +154,58 @@ fn a_frame_that_is_delivered_twice_counts_once_after_a_restart_too() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat counts")]
-fn known_issue_a_request_with_a_key_counts_again_after_a_lost_disk() {
+fn a_request_with_a_key_counts_once_after_a_lost_disk() {
     let mut network = start();
     assert_eq!(deliver(&network, "d1", "/write", Some("k"), "t1 value=1"), 204);
     lose_disk(&mut network);
     assert_eq!(deliver(&network, "d1", "/write", Some("k"), "t1 value=1"), 204);
     await_copy(&network);
     assert_eq!(network.await_source("d1", "is listed", |_| true)["readings"], 1, "the repeat counts");
+    assert_eq!(deliver(&network, "d1", "/write", Some("k"), "t1 value=2"), 422);
+    assert_eq!(deliver(&network, "d1", "/write", Some("next"), "t1 value=1"), 204);
+}
+
+/// The first disk is away while a second reports. When it is back, its readings go through intake again. Then it is lost.
+#[test]
+fn a_key_goes_with_its_readings_when_they_are_offered_to_another_log() {
+    let mut network = start();
+    let (data, away) = (network.node("d1").data.clone(), network.path("away"));
+    await_copy(&network);
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    assert_eq!(deliver(&network, "d1", "/write", Some("first"), "t1 value=1\nt1 value=1"), 204);
+    network.kill("d1");
+    let copy = |from: &Path, to: &Path| succeeded(Command::new("cp").arg("-aT").args([from, to]).output().unwrap());
+    copy(&data, &away);
+    network.wipe("d1");
+    ["h1", "h2", "d1"].into_iter().for_each(|node| network.restart(node));
+    assert_eq!(deliver(&network, "d1", "/write", Some("second"), "t1 value=2"), 204);
+    await_copy(&network);
+    network.kill("d1");
+    fs::remove_dir_all(&data).unwrap();
+    copy(&away, &data);
+    network.restart("d1");
+    network.await_source("d1", "has both disks' readings", |source| source["readings"] == 3);
+    assert_eq!(deliver(&network, "d1", "/write", Some("second"), "t1 value=2"), 204);
+    lose_disk(&mut network);
+    assert_eq!(deliver(&network, "d1", "/write", Some("first"), "t1 value=1\nt1 value=1"), 204);
+    await_copy(&network);
+    assert_eq!(network.await_source("d1", "is listed", |_| true)["readings"], 3);
 }
 
 #[test]
-fn a_request_with_a_key_counts_once_though_its_mapping_has_since_gained_a_time() {
+#[should_panic(expected = "the repeat counts")]
+fn known_issue_a_request_with_a_key_counts_again_at_the_depot_that_its_sensor_has_moved_to() {
+    let network = start();
+    let send = |depot| deliver(&network, depot, "/api/v1/webhooks/untimed", Some("k"), r#"{"v": 1}"#);
+    assert_eq!(send("d1"), 200);
+    move_t1_to_d2(&network);
+    assert_eq!(readings_once_settled(&network, "d1"), 1);
+    assert_eq!(send("d2"), 200);
+    assert_eq!(readings_once_settled(&network, "d2"), 0, "the repeat counts");
+}
+
+#[test]
+fn a_request_with_a_key_counts_once_though_its_mapping_has_since_gained_or_lost_a_time() {
     let network = start();
     let (bearer, body) = (format!("Bearer {}", network.token), json!({"at": now() - 60_000, "v": 1}).to_string());
     let send = |key| {
@@ -175,6 +216,10 @@ fn a_request_with_a_key_counts_once_though_its_mapping_has_since_gained_a_time()
     apply_mappings(&network, &MAPPINGS.replace("untimed = {", "untimed = { time = 'at',"));
     send("first");
     assert_eq!(values(&network), ["t1=1"]);
+    send("second");
+    apply_mappings(&network, MAPPINGS);
+    send("second");
+    assert_eq!(values(&network), ["t1=1"; 2]);
 }
 
 fn uplink(count: u32, time: i64, value: i64) -> Value {

@@ -52,9 +52,16 @@ fn a_key_is_refused_with_another_body_unless_its_first_was_refused() {
     assert_eq!((statuses, logged(&network).len()), ([400, 204, 422], 1));
 }
 
-/// The limit on the size of files lets the key be written, and not the log.
 #[test]
-fn a_request_whose_key_was_saved_and_whose_readings_were_not_counts_once_after_others_have_been_logged() {
+fn a_key_is_refused_with_another_body_though_either_has_times() {
+    let network = Network::start();
+    let bodies = ["t1 value=1 1700000000000000000", "t1 value=2", "t1 value=3 1700000001000000000"];
+    assert_eq!([0, 0, 1, 2].map(|no| send(&network, "/write", "timed", bodies[no]).0), [204, 204, 422, 422]);
+    assert_eq!([1, 2].map(|no| send(&network, "/write", "untimed", bodies[no]).0), [204, 422]);
+}
+
+#[test]
+fn a_request_that_could_not_be_logged_counts_once_after_others_have_been_logged() {
     for restarts in [false, true] {
         let mut network = Network::start();
         let history =
@@ -62,7 +69,6 @@ fn a_request_whose_key_was_saved_and_whose_readings_were_not_counts_once_after_o
         network.api("d1").post(READINGS, &json!(history)).unwrap();
         network.limit_file_size("d1", Some(1000));
         assert!(send(&network, "/write", "first", "t1 value=1").0 >= 500);
-        assert!(fs::metadata(network.node("d1").data.join("idempotency-keys")).unwrap().len() > 0);
         network.limit_file_size("d1", None);
         if restarts {
             network.restart("d1");

@@ -10,10 +10,12 @@ use axum::http::header::CONTENT_ENCODING;
 use flate2::read::MultiGzDecoder;
 use futures_util::StreamExt;
 use ring::digest::{SHA256, digest};
+use tiertrack_depot::IntakeError;
 
 use super::Api;
 use super::access::MaySend;
 use super::budget::{Account, FREE};
+use crate::daemon::depot::gateways::KeyUse;
 use crate::daemon::depot::parse::{BadBody, Batch, RequestKey, excerpt};
 use crate::http::ApiError;
 
@@ -48,9 +50,8 @@ pub async fn read_batch(
     let work = move || {
         let bytes = if zipped { unzip(&bytes)? } else { bytes };
         let mut parsed = parse(&bytes).map_err(|bad| (bad, excerpt(&bytes)));
-        // Readings with their own times count once anyway.
         if let (Ok(batch), Some(key)) = (parsed.as_mut(), key) {
-            batch.set_key(RequestKey { key, body: u64::from_le_bytes(hash(&bytes)) });
+            batch.key = Some(RequestKey { key, body: u64::from_le_bytes(hash(&bytes)) });
         }
         account.hold(parsed.as_ref().map_or(0, Batch::bytes))?;
         Ok::<_, ApiError>((parsed, account))
@@ -69,15 +70,13 @@ pub async fn read_batch(
 }
 
 async fn check_key(api: &Api, batch: &Batch) -> Result<(), ApiError> {
-    match batch.key {
-        Some(key) if api.task.is_key_taken(key).await.map_err(ApiError::internal)? => {
-            let why = "this Idempotency-Key has come with another body; give each request a key of its own";
-            let sensor = batch.movable().next().map_or("", |(_, reading)| reading.sensor);
-            api.task.note_malformed(why.to_owned(), format!("a request for {sensor}")).await;
-            Err(ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, why))
-        }
-        _ => Ok(()),
+    let Some(key) = batch.key else { return Ok(()) };
+    if let KeyUse::OtherBody = api.task.look_up(key, batch.may_be_redated()).await? {
+        let sensor = batch.iter().flatten().next().map_or("", |reading| reading.sensor);
+        api.task.note_malformed(IntakeError::KeyTaken.to_string(), format!("a request for {sensor}")).await;
+        return Err(IntakeError::KeyTaken.into());
     }
+    Ok(())
 }
 
 fn hash<const LENGTH: usize>(bytes: &[u8]) -> [u8; LENGTH] {

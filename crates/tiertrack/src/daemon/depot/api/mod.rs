@@ -111,6 +111,7 @@ impl From<IntakeError> for ApiError {
             | IntakeError::ClockNotSet
             | IntakeError::ClockInDoubt
             | IntakeError::TooManyPending => ApiError::unavailable(error),
+            IntakeError::KeyTaken => ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, error),
             IntakeError::Retired => ApiError::forbidden(error),
             IntakeError::Log(cause) if cause.kind() == ErrorKind::StorageFull => {
                 ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "the depot's disk is full; nothing was logged")

@@ -2,10 +2,11 @@
 //!
 //! That is which of two series a sensor is, and what time a reading gets if its sender gave none, or gave one twice. Each
 //! choice has to come out the same when the request is sent again, after a restart too. So it is made on the depot's thread, where
-//! no other batch can come between, and is synced to a file beside the log before the readings are logged. A batch of plain
-//! readings with their own times needs no choice, and costs no write here.
+//! no other batch can come between, and is synced before the readings are logged: to the log if the request has a key, and otherwise to a
+//! file beside it. A batch of plain readings with their own times needs no choice, and costs no write here.
 
 mod changes;
+mod dates;
 mod frames;
 mod holders;
 mod keys;
@@ -26,9 +27,10 @@ use tiertrack_log::DiskLog;
 use tiertrack_protocol::Now;
 use tiertrack_protocol::rejections::Reason;
 use tiertrack_protocol::timing::READING_AHEAD;
-use tiertrack_query::{Log, Time};
+use tiertrack_query::{KeyedRequest, Log, Time};
 
 use self::changes::{Changes, Known};
+use self::dates::Dates;
 use self::frames::Frames;
 use self::holders::Holders;
 use self::keys::Keys;
@@ -38,6 +40,15 @@ use self::sharing::Sharing;
 use self::undated::Undated;
 use super::parse::{Batch, RequestKey};
 use super::vocabulary::Vocabulary;
+
+/// What the log says of a request's key.
+pub enum KeyUse {
+    First,
+    Repeat(Dates),
+    OtherBody,
+    /// Log that may have it has yet to be searched, or fetched.
+    Unknown,
+}
 
 pub struct Gateways {
     keys: Keys,
@@ -54,7 +65,7 @@ impl Gateways {
     pub fn open(data: &Path, depot: &mut Depot<DiskLog>, now: Now) -> Gateways {
         depot.note_kept_logged(Default::default());
         Gateways {
-            keys: Keys::open(data),
+            keys: Keys::open(data, depot.log().last_time().unwrap_or(0)),
             changes: Changes::open(data),
             frames: Frames::open(data),
             holders: Holders::open(data),
@@ -67,17 +78,34 @@ impl Gateways {
     /// Call after each step of the depot.
     pub fn tend(&mut self, depot: &mut Depot<DiskLog>, now: Now) {
         self.sharing.tend(depot, now.mono, &mut self.holders);
+        if depot.check_ready().is_ok() {
+            self.keys.tend(depot, now);
+        }
     }
 
-    /// Whether an `Idempotency-Key` has come with another body.
-    pub fn is_key_taken(&self, key: RequestKey) -> io::Result<bool> {
-        self.keys.is_taken(key)
+    /// A request waits for keys that only hubs have if it `may_be_redated`. One with no key is always the first.
+    pub fn look_up(
+        &mut self,
+        depot: &mut Depot<DiskLog>,
+        now: Now,
+        key: Option<RequestKey>,
+        may_be_redated: bool,
+    ) -> io::Result<KeyUse> {
+        let Some(key) = key else { return Ok(KeyUse::First) };
+        let has_all = self.keys.follow(depot, now)?;
+        Ok(match self.keys.find(key.key)? {
+            Some((body, dates)) if body == key.body => KeyUse::Repeat(dates),
+            Some(_) => KeyUse::OtherBody,
+            None if !has_all || may_be_redated && depot.awaits_requests(now) => KeyUse::Unknown,
+            None => KeyUse::First,
+        })
     }
 
     /// The batch with the times that it was given, if it has come before under its key.
     pub fn recall(&self, batch: &Batch) -> Option<Batch> {
-        let mut copy = batch.key.or(batch.idle_key).map(|_| batch.clone())?;
-        self.keys.recall(&mut copy).ok()?.then_some(copy)
+        let ((_, dates), mut copy) = (self.keys.find(batch.key?.key).ok()??, batch.clone());
+        dates.give(&mut copy);
+        Some(copy)
     }
 
     /// Gives times to the readings that need them.
@@ -87,7 +115,8 @@ impl Gateways {
         // One that a fast clock let in must not carry all that follow it into the future.
         let is_credible = |time: &Time| *time <= arrival + READING_AHEAD;
         batch.date(arrival, |name| {
-            depot.last_time_of(name).into_iter().chain(self.last_dates.get(name).copied()).filter(is_credible).max()
+            let taken = [depot.last_time_of(name), self.last_dates.get(name).copied(), self.keys.reserved_to(name)];
+            taken.into_iter().flatten().filter(is_credible).max()
         });
         for (_, reading) in batch.movable().filter(|&(index, it)| batch.is_undated(index) && depot.has_had(it.sensor)) {
             self.last_dates.insert(reading.sensor.to_owned(), reading.time);
@@ -109,24 +138,33 @@ impl Gateways {
         if self.sharing.is_waiting(now.mono) && batch.tagged().any(|(_, it, _)| is_in_doubt(it.sensor)) {
             return Err(IntakeError::AwaitsSeries);
         }
-        let (mark, arrival) = (depot.log().tip().mark, depot.date(now));
-        self.keys.settle(batch.key, mark)?;
+        let before = match self.look_up(depot, now, batch.key, batch.may_be_redated())? {
+            KeyUse::Unknown => return Err(IntakeError::Fetching),
+            KeyUse::OtherBody => return Err(IntakeError::KeyTaken),
+            KeyUse::Repeat(dates) => Some(dates),
+            KeyUse::First => None,
+        };
         let sorting = self.holders.sort(&mut batch, vocabulary, |reading| depot.admits(reading))?;
         self.frames.date(&mut batch, |reading| depot.has_had(reading.sensor))?;
-        if !self.keys.recall(&mut batch)? {
-            let as_sent = batch.key.map(|_| batch.clone());
-            self.date(depot, now, &mut batch)?;
-            as_sent.map_or(Ok(()), |as_sent| self.keys.save(as_sent, &batch, arrival, mark))?;
-        }
+        let is_repeat = before.is_some();
+        let dates = match before {
+            Some(dates) => {
+                dates.give(&mut batch);
+                Some(dates)
+            }
+            None => {
+                let as_sent = batch.key.map(|_| batch.clone());
+                self.date(depot, now, &mut batch)?;
+                as_sent.map(|as_sent| Dates::of(&as_sent, &batch, depot.date(now)))
+            }
+        };
+        let records = batch.key.zip(dates).map(|(key, dates)| keys::records_of(key, &dates));
+        let request = records.as_deref().map(|records| (records, is_repeat));
         batch.extras.iter().for_each(|name| depot.note_unused_field(now, name));
 
-        let receipt = ingest_all_but(depot, now, &batch, &sorting.refused)?;
+        let receipt = ingest_all_but(depot, now, &batch, &sorting.refused, request)?;
         // A request that is refused must leave no trace.
         self.holders.take_back(sorting, &batch, &receipt.rejected);
-        match receipt.accepted + receipt.duplicate + receipt.pending {
-            0 => self.keys.settle(None, mark)?,
-            _ => self.keys.confirm(),
-        }
         Ok(receipt)
     }
 }
@@ -153,14 +191,19 @@ fn ingest_all_but(
     now: Now,
     batch: &Batch,
     refused: &Refused,
+    request: Option<(&[KeyedRequest], bool)>,
 ) -> Result<Receipt, IntakeError> {
     let origin = if batch.is_from_broker { Origin::Broker } else { Origin::Gateway };
+    let mut ingest = |items: &mut dyn Iterator<Item = _>| match request {
+        Some(request) => depot.ingest_request(now, request, items, batch.is_divisible),
+        None => depot.ingest_from(now, origin, items, batch.is_divisible),
+    };
     if refused.is_empty() {
-        return depot.ingest_from(now, origin, batch.for_intake(), batch.is_divisible);
+        return ingest(&mut batch.for_intake());
     }
     let kept = Vec::from_iter((0..batch.iter().len()).filter(|index| !refused.contains_key(index)));
     let items = batch.for_intake().enumerate().filter(|(index, _)| !refused.contains_key(index));
-    let mut receipt = depot.ingest_from(now, origin, items.map(|(_, item)| item), batch.is_divisible)?;
+    let mut receipt = ingest(&mut items.map(|(_, item)| item))?;
     receipt.rest_from = receipt.rest_from.map(|index| kept[index]);
     receipt.rejected.iter_mut().for_each(|(index, _)| *index = kept[*index]);
     for (index, reading, why) in batch.tagged().filter_map(|(index, it, _)| Some((index, it, refused.get(&index)?))) {

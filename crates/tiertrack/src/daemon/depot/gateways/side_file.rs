@@ -64,20 +64,16 @@ impl SideFile {
 
     /// Returns once they are synced.
     pub fn append<T: Serialize>(&mut self, records: &[T]) -> io::Result<()> {
+        self.append_with_offsets(records).map(drop)
+    }
+
+    pub fn append_with_offsets<T: Serialize>(&mut self, records: &[T]) -> io::Result<Vec<u64>> {
         let (bytes, length) = (encode(records), self.length);
         let file = self.writer()?;
         let written = file.write_all_at(&bytes, length).and_then(|()| file.sync_data());
         written.inspect_err(|_| drop(file.set_len(length)))?;
         (self.length, self.records) = (length + bytes.len() as u64, self.records + records.len());
-        Ok(())
-    }
-
-    /// Takes back the record at this offset, which is the last. That needs no room on the disk.
-    pub fn take_back(&mut self, offset: u64) -> io::Result<()> {
-        let file = self.writer()?;
-        file.set_len(offset).and_then(|()| file.sync_data())?;
-        (self.length, self.records) = (offset, self.records - 1);
-        Ok(())
+        Ok((length..).zip(bytes).filter(|it| it.1 == b'\n').map(|it| it.0).collect())
     }
 
     /// Leaves only the records that are in force, if the others have come to outnumber them.

@@ -132,8 +132,8 @@ pub struct Batch {
     pub is_divisible: bool,
     pub is_from_broker: bool,
     pub key: Option<RequestKey>,
-    /// In place of that, if every reading has its own time. It is only looked up, in case they had none under an earlier mapping.
-    pub idle_key: Option<RequestKey>,
+    /// A mapping found its times, and may find others once it has been edited.
+    pub is_mapped: bool,
     origins: Vec<Arc<Origin>>,
     flaws: usize,
     /// Of the first flawed items, in order.
@@ -232,14 +232,14 @@ impl Batch {
         movable.filter_map(|(index, item)| Some((index, self.incoming(item.as_ref().ok()?))))
     }
 
-    pub fn set_key(&mut self, key: RequestKey) {
-        let needs_it = self.movable().next().is_some();
-        (self.key, self.idle_key) = if needs_it { (Some(key), None) } else { (None, Some(key)) };
+    /// Whether the depot chooses the time of any of its readings.
+    pub fn may_be_redated(&self) -> bool {
+        self.movable().next().is_some()
     }
 
     /// Whether it would count once if it came twice.
     pub fn may_be_sent_again(&self) -> bool {
-        self.key.is_some() || self.movable().next().is_none()
+        self.key.is_some() || !self.may_be_redated()
     }
 
     /// The readings that came as lines, with their indexes.
@@ -276,11 +276,6 @@ impl Batch {
 
     pub fn is_fixed(&self, index: usize) -> bool {
         self.items[index].as_ref().is_ok_and(|item| item.is_fixed)
-    }
-
-    /// Makes it as if no reading had come with a time.
-    pub fn forget_times(&mut self) {
-        self.items.iter_mut().flatten().for_each(|item| item.dating = Dating::OnArrival);
     }
 
     /// Gives a reading a time that [`Batch::date`] leaves alone.
