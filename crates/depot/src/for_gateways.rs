@@ -8,25 +8,30 @@ use tiertrack_protocol::claims::Claims;
 use tiertrack_protocol::relay::{Body, Relayed};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::READING_AHEAD;
-use tiertrack_query::{Found, Log, Time};
+use tiertrack_query::{Found, Log, Time, Version};
 
 use crate::Depot;
 
 impl<L: Log> Depot<L> {
-    pub fn can_send_about_claims(&self) -> bool {
+    pub fn can_ask_roots(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.has_reported)
     }
 
-    /// Sends the roots a message about claims, and returns its id. Nobody repeats it.
-    pub fn send_about_claims(&mut self, mono: Mono, body: Body) -> u64 {
+    /// Sends the roots a message, and returns its id. Nobody repeats it.
+    pub fn ask_roots(&mut self, mono: Mono, body: Body) -> u64 {
         let id = self.next_relay_id();
         self.send_relayed(mono, Relayed { peer: 0, id, body });
         id
     }
 
-    /// The last reply to such a message, with its id.
+    /// The last reply to a message about claims, with its id.
     pub fn take_claims(&mut self) -> Option<(u64, Claims)> {
         self.heard_claims.take()
+    }
+
+    /// When a version of the fleet was applied, if that is the last that the roots were asked with [`Body::WantApplied`].
+    pub fn applied_at(&self, fleet: Version) -> Option<Time> {
+        self.heard_applied.filter(|it| it.0 == fleet).map(|it| it.1)
     }
 
     /// A later reading is rejected. That is further ahead while the depot's own clock may be slow.

@@ -200,6 +200,7 @@ pub struct Depot<L> {
     /// The notes that are on their way, by the ids of their messages. Each has any reply, with the restore id of the roots that gave it.
     note_replies: BTreeMap<u64, Option<(u64, Option<tiertrack_protocol::relay::Outcome>)>>,
     /// The roots' last word on claims, with the id of the message that it answers, until the daemon takes it.
+    heard_applied: Option<(tiertrack_query::Version, Time)>,
     heard_claims: Option<(u64, tiertrack_protocol::claims::Claims)>,
     /// The roots' last answer about its list of excursions, and the id of the question.
     heard_list: Option<(u64, Box<tiertrack_protocol::lists::ListDifference>)>,
@@ -279,6 +280,7 @@ impl<L: Log> Depot<L> {
             releasing: Releasing::default(),
             farewell: None,
             note_replies: BTreeMap::new(),
+            heard_applied: None,
             heard_claims: None,
             heard_list: None,
             hearings_read: Default::default(),

@@ -45,6 +45,9 @@ pub enum Body {
     Listed(Box<ListDifference>),
     /// What the root makes of a pass. For each name, it has the latest time of a reading that the sender could have taken in good faith.
     Passed(Parcel, Vec<Time>),
+    /// Asks the root when this version of the fleet was applied.
+    WantApplied(Version),
+    Applied(Version, Time),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,13 +95,14 @@ impl Relayed {
     }
 
     pub fn is_reply(&self) -> bool {
-        matches!(self.body, Body::Reply(_) | Body::Claims(_) | Body::Listed(_))
+        matches!(self.body, Body::Reply(_) | Body::Claims(_) | Body::Listed(_) | Body::Applied(..))
     }
 
     /// In bytes, roughly.
     pub fn size(&self) -> usize {
         match &self.body {
             Body::Check(_, parcel) | Body::Pass(parcel) | Body::Passed(parcel, _) => parcel.size(),
+            Body::WantApplied(_) | Body::Applied(..) => size_of::<(Version, Time)>(),
             Body::Reply(runs) => runs.len(),
             Body::Claim(all) | Body::Claims(all) => all.iter().map(claims::size).sum(),
             Body::WantClaims { after } => after.len(),

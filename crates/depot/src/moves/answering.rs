@@ -69,6 +69,11 @@ impl<L: Log> Depot<L> {
                 Ok(())
             }
             Body::Passed(parcel, limits) => self.take_parcel(now, &message, parcel, limits),
+            Body::WantApplied(_) => Ok(()),
+            &Body::Applied(fleet, time) => {
+                self.heard_applied = Some((fleet, time));
+                Ok(())
+            }
             Body::Check(_, parcel) => {
                 let (question, came_at, boot) = (message.clone(), now.mono, self.boot);
                 let check =

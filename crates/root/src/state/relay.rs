@@ -18,6 +18,13 @@ impl State {
     pub(super) fn relay(&mut self, hub: HubId, messages: Vec<(DepotId, Relayed)>) {
         let depots = self.catalog.depots.len() as DepotId;
         for (from, message) in messages.into_iter().filter(|(from, it)| *from < depots && it.peer < depots) {
+            if let Body::WantApplied(fleet) | Body::Applied(fleet, _) = message.body {
+                if self.hub_of(from) == Some(hub) {
+                    let body = Body::Applied(fleet, self.timeline.time_of(fleet));
+                    self.tell(hub, RootToHub::relayed(from, Relayed { body, ..message }, None));
+                }
+                continue;
+            }
             if let Body::Note(note) = &message.body {
                 // A depot that has been let go has no hub of its own.
                 let outcome =

@@ -1,25 +1,28 @@
 //! Keeps the readings of **strangers**: sensors that the depot does not have, as far as it knows.
 //!
-//! One may have been moved here while the depot was cut off. Its old depot passes its messages over from then on, and no broker or
-//! network server sends one again that has been acknowledged. So they go on disk before that, and to intake when the depot hears of the
-//! move. They are forgotten once it has been in touch with the roots for so long that it would have heard.
+//! One may have been added or moved here while the depot was cut off, and no broker or gateway sends a message again that has been
+//! acknowledged. So they go on disk before that, and to intake when the depot hears of the change. They are forgotten once it has been in
+//! touch with the roots for so long that it would have heard.
+//!
+//! Only those count that came after the change. A move's time is in the config, and the roots are asked for an addition's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_depot::{Incoming, IntakeError};
 use tiertrack_protocol::rejections::Reason;
 use tiertrack_protocol::timing::{MOVE_NOTICE, READING_AHEAD};
-use tiertrack_query::Time;
+use tiertrack_query::{Time, Version};
 use tokio::sync::Mutex;
 
+use super::gateways::KeyUse;
 use super::gateways::side_file::SideFile;
 use super::mqtt;
 use super::parse::{Batch, Dating};
@@ -34,6 +37,10 @@ const NAMES: [&str; 2] = ["strangers.old", "strangers"];
 /// So many readings share a sync, and hold up a report by only a few milliseconds.
 const AT_ONCE: usize = 4096;
 const TEND_EVERY: Duration = Duration::from_millis(500);
+/// A depot's clock may be so far behind the roots'.
+const CLOCKS_APART: Time = 250;
+const ASK_EVERY: Duration = Duration::from_secs(2);
+const NO_ROOM: &str = "this sensor was put here before the depot heard, and there was no room to keep all that it may have sent";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stranger {
@@ -47,15 +54,26 @@ pub struct Stranger {
     /// When its sensor had last been moved here, as far as the depot knew.
     #[serde(skip_serializing_if = "Option::is_none")]
     came: Option<Time>,
+    /// The version of the fleet that lacked it.
+    #[serde(default)]
+    fleet: Version,
+    /// A line of its series, if it came as line protocol.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub line: Option<String>,
 }
 
 impl Stranger {
     pub fn new(Incoming { sensor, time, value }: Incoming, dating: Dating) -> Stranger {
-        Stranger { sensor: sensor.to_owned(), time, value, dating, frame: None, came: None }
+        Stranger { sensor: sensor.to_owned(), time, value, dating, frame: None, came: None, fleet: 0, line: None }
     }
 
     pub fn in_frame(self, frame: Option<NonZeroU64>) -> Stranger {
         Stranger { frame, ..self }
+    }
+
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        size_of::<Stranger>() + self.sensor.len() + self.line.as_ref().map_or(0, String::len)
     }
 
     pub fn is_undated(&self) -> bool {
@@ -66,7 +84,18 @@ impl Stranger {
     fn belongs_here(&self, arrival: Time, vocabulary: &Vocabulary) -> bool {
         let came = vocabulary.came.get(&self.sensor).into_iter().flatten().find(|&&time| Some(time) > self.came);
         came.is_some_and(|&came| came <= self.time.max(arrival + MOVE_NOTICE.as_millis()))
-            && (vocabulary.is_sensor(&self.sensor) || Some(&self.time) <= vocabulary.moved_at.get(&self.sensor))
+            && !self.had_left(vocabulary)
+    }
+
+    /// The version of the fleet that has since added its sensor here.
+    fn added_in(&self, vocabulary: &Vocabulary) -> Option<Version> {
+        let mut versions = vocabulary.added.get(&self.sensor)?.iter().copied();
+        versions.find(|&version| version > self.fleet).filter(|_| !self.had_left(vocabulary))
+    }
+
+    fn had_left(&self, vocabulary: &Vocabulary) -> bool {
+        let left = vocabulary.moved_at.get(&self.sensor).filter(|_| !vocabulary.is_sensor(&self.sensor));
+        left.is_some_and(|&left| left < self.time && vocabulary.last_came(&self.sensor) <= Some(left))
     }
 }
 
@@ -78,6 +107,8 @@ enum Record {
     Admitted(BTreeMap<String, Option<Time>>),
     /// Some that arrived by this time have been given up early.
     Dropped(Time),
+    /// Intake has had those before this whose sensors these versions of the fleet added.
+    Added(BTreeSet<Version>),
 }
 
 struct Files {
@@ -91,6 +122,17 @@ struct Files {
     heard_for: Duration,
     /// None that belongs here by this is waiting.
     searched_with: Arc<Vocabulary>,
+    /// When versions of the fleet were applied, and those whose times some still wait for.
+    applied: BTreeMap<Version, Time>,
+    awaited: BTreeSet<Version>,
+    asked_at: Option<Instant>,
+}
+
+struct Waiting {
+    /// In the order in which they came.
+    strangers: Vec<Stranger>,
+    /// The versions that have added the sensors of any that are kept, whether or not those turn out to belong here.
+    additions: BTreeSet<Version>,
 }
 
 impl Files {
@@ -100,11 +142,11 @@ impl Files {
             SideFile::open(data.join(NAMES[no]), |_, record| match record {
                 Record::Kept(arrival, _) => ends[no] = Some(arrival),
                 Record::Dropped(time) => dropped_to = Some(time),
-                Record::Admitted(_) => {}
+                Record::Admitted(_) | Record::Added(_) => {}
             })
         });
-        let (heard_for, searched_with) = Default::default();
-        Files { data: data.into(), older, newer, ends, dropped_to, heard_for, searched_with }
+        let (heard_for, searched_with, applied, awaited, asked_at) = Default::default();
+        Files { data: data.into(), older, newer, ends, dropped_to, heard_for, searched_with, applied, awaited, asked_at }
     }
 
     fn is_empty(&self) -> bool {
@@ -130,19 +172,42 @@ impl Files {
         Ok(())
     }
 
-    /// Those that belong here, and that intake has not had, in the order in which they came.
-    fn waiting(&self, vocabulary: &Vocabulary) -> io::Result<Vec<Stranger>> {
-        let mut waiting = Vec::<Stranger>::new();
+    /// Those that belong here, and that intake has not had.
+    fn waiting(&self, vocabulary: &Vocabulary) -> io::Result<Waiting> {
+        // With its arrival, and the version that added its sensor unless a move brought that.
+        let mut kept = Vec::<(Stranger, Time, Option<Version>)>::new();
         for (name, _) in NAMES.into_iter().zip([&self.older, &self.newer]).filter(|(_, file)| file.length() > 0) {
             // To open it waits out a disk's errors, and every new message would wait too.
             io::copy(&mut std::fs::File::open(self.data.join(name))?, &mut io::sink())?;
             SideFile::open(self.data.join(name), |_, record| match record {
-                Record::Kept(at, all) => waiting.extend(all.into_iter().filter(|it| it.belongs_here(at, vocabulary))),
-                Record::Admitted(by) => waiting.retain(|it| by.get(&it.sensor).is_none_or(|&came| came <= it.came)),
+                Record::Kept(at, all) => kept.extend(all.into_iter().filter_map(|it| {
+                    let added = if it.belongs_here(at, vocabulary) { None } else { Some(it.added_in(vocabulary)?) };
+                    Some((it, at, added))
+                })),
+                Record::Admitted(by) => {
+                    kept.retain(|(it, _, added)| added.is_some() || by.get(&it.sensor).is_none_or(|&came| came <= it.came));
+                }
+                Record::Added(done) => kept.retain(|it| it.2.is_none_or(|added| !done.contains(&added))),
                 Record::Dropped(_) => {}
             });
         }
-        Ok(waiting)
+        let additions = kept.iter().filter_map(|it| it.2).collect();
+        kept.retain(|(it, arrival, added)| {
+            let came_by = it.time.max(arrival + CLOCKS_APART);
+            added.is_none_or(|added| self.applied.get(&added).is_some_and(|&applied| applied <= came_by))
+        });
+        Ok(Waiting { strangers: kept.into_iter().map(|it| it.0).collect(), additions })
+    }
+
+    /// Returns whether the roots have said when a version was applied that some wait for.
+    async fn hear_of_additions(&mut self, task: &Handle) -> bool {
+        let Some(&fleet) = self.awaited.first() else { return false };
+        let may_ask = self.asked_at.is_none_or(|at| at.elapsed() >= ASK_EVERY);
+        self.asked_at = may_ask.then(Instant::now).or(self.asked_at);
+        let Some(time) = task.applied_at(fleet, may_ask).await else { return false };
+        self.asked_at = None;
+        self.applied.insert(fleet, time);
+        true
     }
 }
 
@@ -159,14 +224,43 @@ impl Strangers {
     }
 
     /// Gives those of one message that have no time the one that it had `before`, or else one that no other has had. Returns that.
+    /// A sensor's further ones follow a millisecond apart.
     pub fn date(&self, strangers: &mut [Stranger], now: Time, before: Option<Time>) -> Option<Time> {
         strangers.iter().find(|it| it.is_undated())?;
         let next = self.last_date.load(Relaxed) + 1;
         // One that a fast clock gave must not carry all that follow it into the future.
         let time = before.unwrap_or(if next > now + READING_AHEAD { now } else { now.max(next) });
-        self.last_date.store(time, Relaxed);
-        strangers.iter_mut().filter(|it| it.is_undated()).for_each(|it| it.time = time);
+        let mut lasts = HashMap::<String, Time>::new();
+        for it in strangers.iter_mut().filter(|it| it.is_undated()) {
+            it.time = *lasts.entry(it.sensor.clone()).and_modify(|last| *last += 1).or_insert(time);
+        }
+        self.last_date.store(lasts.into_values().max().unwrap_or(time), Relaxed);
         Some(time)
+    }
+
+    /// Has `log` log a request, and keeps its strangers. Those of a request with a key get the time that is logged under that.
+    pub async fn keep_from<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        (task, read_with): (&Handle, &Vocabulary),
+        mut batch: Batch,
+        log: impl FnOnce(Batch) -> F,
+    ) -> Result<T, E> {
+        let (mut strangers, key, lacks_some) = (std::mem::take(&mut batch.strangers), batch.key, batch.lacks_strangers);
+        self.date(&mut strangers, task.date(), None);
+        self.admit(task).await;
+        let reply = log(batch).await?;
+        if let Some(key) = key.filter(|_| strangers.iter().any(Stranger::is_undated)) {
+            match task.look_up(key, false).await {
+                Ok(KeyUse::Repeat(dates)) => _ = self.date(&mut strangers, dates.time, Some(dates.time)),
+                // Nothing was logged, and a repeat would be dated anew.
+                _ => strangers.retain(|it| !it.is_undated()),
+            }
+        }
+        if lacks_some {
+            self.files.lock().await.dropped_to = Some(task.date());
+        }
+        self.keep(task, read_with, strangers).await;
+        Ok(reply)
     }
 
     /// Returns once they are synced. A failure must not hold back the acknowledgement of the readings that came with them.
@@ -174,9 +268,9 @@ impl Strangers {
         if strangers.is_empty() {
             return;
         }
-        strangers.iter_mut().for_each(|it| it.came = read_with.last_came(&it.sensor));
+        strangers.iter_mut().for_each(|it| (it.came, it.fleet) = (read_with.last_came(&it.sensor), read_with.fleet));
         let (mut files, now) = (self.files.clone().lock_owned().await, task.date());
-        if strangers.iter().any(|it| it.belongs_here(now, &files.searched_with)) {
+        if strangers.iter().any(|it| it.belongs_here(now, &files.searched_with) || it.added_in(&files.searched_with).is_some()) {
             files.searched_with = Arc::default();
         }
         let keep = move || {
@@ -201,32 +295,44 @@ impl Strangers {
 
     async fn try_to_admit(&self, task: &Handle) -> Result<(), IntakeError> {
         let (mut files, vocabulary) = (self.files.clone().lock_owned().await, task.vocabulary());
-        if Arc::ptr_eq(&files.searched_with, &vocabulary) || files.searched_with.came == vocabulary.came {
+        let (has_heard, last) = (files.hear_of_additions(task).await, files.searched_with.clone());
+        let is_as_it_was = Arc::ptr_eq(&last, &vocabulary) || (&last.came, &last.added) == (&vocabulary.came, &vocabulary.added);
+        if is_as_it_was && !has_heard {
             files.searched_with = vocabulary;
             return Ok(());
         }
         let (waiting, mut files, vocabulary) =
             task.background.run(move || (files.waiting(&vocabulary), files, vocabulary)).await;
-        let waiting = waiting?;
+        let Waiting { strangers: waiting, mut additions } = waiting?;
         let undated = waiting.iter().rev().filter(|it| it.is_undated()).map(|it| (it.sensor.clone(), Some(it.time)));
         task.note_undated(BTreeMap::from_iter(undated).into_iter().collect()).await;
         for some in waiting.chunks(AT_ONCE) {
             let mut batch = Batch::default();
-            some.iter().try_for_each(|it| batch.push_stranger(it)).expect("a batch has room for so many");
+            some.iter().try_for_each(|it| batch.push_stranger(it, &vocabulary)).expect("a batch has room for so many");
             mqtt::log(task, batch).await?;
         }
         for (name, times) in vocabulary.came.iter().filter(|it| files.searched_with.came.get(it.0) != Some(it.1)) {
             if times.last() <= files.dropped_to.as_ref() {
-                let why = "this sensor was moved here before the depot heard, and there was no room to keep all that it may have sent";
-                task.note_rejection(Reason::UnknownSensor, why, name.clone()).await;
+                task.note_rejection(Reason::UnknownSensor, NO_ROOM, name.clone()).await;
             }
         }
+        for (name, versions) in &vocabulary.added {
+            let is_news = |it: &Version| files.dropped_to.is_some() && (*it > last.fleet || files.awaited.contains(it));
+            if let Some(version) = versions.last().copied().filter(is_news) {
+                additions.insert(version);
+                if files.applied.get(&version).is_some_and(|&time| Some(time) <= files.dropped_to) {
+                    task.note_rejection(Reason::UnknownSensor, NO_ROOM, name.clone()).await;
+                }
+            }
+        }
+        let (done, awaited): (BTreeSet<_>, _) = additions.into_iter().partition(|it| files.applied.contains_key(it));
+        files.awaited = awaited;
         let by = BTreeMap::from_iter(waiting.iter().map(|it| (it.sensor.clone(), vocabulary.last_came(&it.sensor))));
         task.note_kept_logged(vocabulary.clone()).await;
         files.searched_with = vocabulary;
         if !by.is_empty() {
             // Without this record they are only offered again at the next start, as duplicates.
-            task.background.run(move || files.newer.append(&[Record::Admitted(by)])).await.ok();
+            task.background.run(move || files.newer.append(&[Record::Admitted(by), Record::Added(done)])).await.ok();
         }
         Ok(())
     }
@@ -280,7 +386,7 @@ mod tests {
         }
         let minutes = |came: &[Time], left| {
             Vec::from_iter(
-                Files::open(dir.path()).waiting(&after_moves(came, left)).unwrap().iter().map(|it| it.time / MINUTE),
+                Files::open(dir.path()).waiting(&after_moves(came, left)).unwrap().strangers.iter().map(|it| it.time / MINUTE),
             )
         };
         assert_eq!(minutes(&[2 * MINUTE], None), [3, 0, 5, 7]);
@@ -309,7 +415,7 @@ mod tests {
         files.keep(MINUTE, vec![van(MINUTE, None)]).unwrap();
         for count in [1, 0, 0] {
             files.forget_older().unwrap();
-            assert_eq!(Files::open(dir.path()).waiting(&after_moves(&[0], None)).unwrap().len(), count);
+            assert_eq!(Files::open(dir.path()).waiting(&after_moves(&[0], None)).unwrap().strangers.len(), count);
         }
     }
 }

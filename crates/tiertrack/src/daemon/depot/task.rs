@@ -19,6 +19,7 @@ use tiertrack_protocol::DepotConfig;
 use tiertrack_protocol::inquiry::Sample;
 use tiertrack_protocol::notes::{Acknowledgement, GivenNote};
 use tiertrack_protocol::rejections::{Reason, Rejections};
+use tiertrack_protocol::relay::Body;
 use tiertrack_protocol::time::ClockOffset;
 use tiertrack_query::{Layout, Log, Time, Version};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -323,6 +324,17 @@ impl Handle {
                 outcome => return outcome,
             }
         }
+    }
+
+    /// See [`Depot::applied_at`]. If it does not know and `may_ask`, a later call will.
+    pub async fn applied_at(&self, fleet: Version, may_ask: bool) -> Option<Time> {
+        self.call(move |DepotTask { depot, .. }| {
+            if may_ask && depot.applied_at(fleet).is_none() && depot.can_ask_roots() {
+                depot.ask_roots(clock::now().mono, Body::WantApplied(fleet));
+            }
+            depot.applied_at(fleet)
+        })
+        .await
     }
 
     /// See [`Depot::note_queue_taken`].

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Included, Unbounded};
 
 use tiertrack_mapping::Mappings;
-use tiertrack_query::{Layout, Time, Version};
+use tiertrack_query::{Layout, SensorNo, Time, Version};
 
 #[derive(Default)]
 pub struct Vocabulary {
@@ -15,6 +15,9 @@ pub struct Vocabulary {
     pub moved_at: BTreeMap<String, Time>,
     /// The time of each move that has brought one here, in order.
     pub came: BTreeMap<String, Vec<Time>>,
+    /// The versions of the fleet that have put one here other than by a move or a relabel, in order.
+    pub added: BTreeMap<String, Vec<Version>>,
+    pub fleet: Version,
     /// The last version of the fleet that moved one away.
     pub last_move: Version,
     pub mappings: Mappings,
@@ -32,6 +35,13 @@ impl Vocabulary {
         for (name, time) in layout.stays.iter().filter_map(|(&no, stay)| name_of(no).zip(stay.came)) {
             came.entry(name).or_default().push(time);
         }
+        let (mut added, mut retired_in) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for (no, sensor) in (0..=SensorNo::MAX).zip(layout.sensors.iter()) {
+            let was_here = retired_in.insert(&sensor.name, sensor.retired).flatten() == Some(sensor.added);
+            if sensor.added > 0 && !was_here && layout.stays.get(&no).is_none_or(|stay| stay.came.is_none()) {
+                added.entry(sensor.name.clone()).or_default().push(sensor.added);
+            }
+        }
         let (mappings, problems) = Mappings::load(layout.mappings.iter().map(|text| &**text));
         problems.iter().for_each(|problem| tracing::error!("a mapping cannot be used: {problem:.300}"));
         Vocabulary {
@@ -39,6 +49,8 @@ impl Vocabulary {
             working,
             moved_at: moved_at.collect(),
             came,
+            added,
+            fleet: layout.fleet,
             last_move: layout.departures().map(|it| it.version).max().unwrap_or(0),
             mappings,
         }

@@ -101,8 +101,7 @@ fn known_issue_another_series_can_take_a_sensor_whose_first_never_reached_the_ro
 }
 
 #[test]
-#[should_panic(expected = "the field is lost")]
-fn known_issue_a_moved_sensors_field_is_unused_at_a_depot_that_has_not_heard_of_the_move() {
+fn a_moved_sensors_field_counts_at_a_depot_that_had_not_heard_of_the_move() {
     let mut network = start();
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     apply_move(&network);
@@ -112,6 +111,45 @@ fn known_issue_a_moved_sensors_field_is_unused_at_a_depot_that_has_not_heard_of_
     let time = now();
     let is_settled = |source: &Value| source["covered_to"].as_i64() > Some(time) && source["pending"] == 0;
     assert_eq!(network.await_source("d2", "has settled", is_settled)["readings"], 3, "the field is lost");
+}
+
+/// Each way in has a sensor of its own. One round of messages comes before they are added, and one after. `gone` is then retired.
+#[test]
+fn what_a_depot_took_of_a_new_sensor_before_it_heard_counts_from_when_that_was_added() {
+    let mut network = start();
+    let mappings = "all = { webhook = true, values = [{ path = '*', sensor = '{key}' }] }
+        plc = { measurement = 'plc', values = [{ path = 'fields.*', sensor = '{key}' }] }";
+    apply_mappings(&network, mappings);
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    let send = |network: &Network, value: &str| {
+        let lines = "modbus t1=V,plain=V\nmodbus t1=V,plain=V\nc,sensor=door1 value=V,tagged=V\nplc mapped=V";
+        for _ in 0..2 {
+            assert_eq!(deliver(network, "d1", "/write", Some(value), &lines.replace('V', value)), 204);
+        }
+        hook(network, "all", json!({"hooked": value, "gone": value}));
+    };
+    send(&network, "0");
+    let time = now() + 2000;
+    eventually("those are well in the past", || (now() > time).then_some(()));
+    let names = ["door1/tagged", "gone", "hooked", "mapped", "plain"];
+    let apply = |network: &Network, left_out: &str| {
+        let like = SENSORS.lines().find(|line| line.starts_with("t1,")).unwrap();
+        let new = names.iter().filter(|&&name| name != left_out).map(|name| like.replacen("t1", name, 1) + "\n");
+        fs::write(network.path("fleet/sensors.csv"), format!("{}\n{}", SENSORS.trim_end(), String::from_iter(new))).unwrap();
+        succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    };
+    apply(&network, "");
+    send(&network, "1");
+    apply(&network, "gone");
+    for nodes in [&["h1", "h2"][..], &["d1"]] {
+        nodes.iter().for_each(|node| network.restart(node));
+        let time = now() + 3000;
+        network.await_source("d1", "has them", |it| it["readings"].as_u64() >= Some(12) && it["covered_to"].as_i64() > Some(time));
+        let mut new = Vec::from_iter(values(&network).into_iter().filter(|it| names.iter().any(|name| it.starts_with(name))));
+        new.sort();
+        assert_eq!(new, ["door1/tagged=1", "gone=1", "hooked=1", "mapped=1", "plain=1", "plain=1"]);
+    }
+    assert_eq!(write(&network, "d1", "humidity plain=55"), 400, "the kept series has not got its sensor");
 }
 
 #[test]

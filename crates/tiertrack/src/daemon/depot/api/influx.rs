@@ -56,6 +56,7 @@ pub async fn write_v3(
 async fn log_lines(api: Api, precision: Precision, request: Request) -> Result<Response, ApiError> {
     let now = api.task.time_for_readings().await?;
     let vocabulary = api.task.vocabulary();
+    let read_with = vocabulary.clone();
     let parse = move |body: &[u8]| parse::line_protocol(body, precision, now, &vocabulary);
     let (mut batch, account) = body::read_batch(&api, request, parse).await.map_err(|error| match error.status {
         StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS => ApiError::unavailable(error.message),
@@ -63,7 +64,7 @@ async fn log_lines(api: Api, precision: Precision, request: Request) -> Result<R
     })?;
     let has_key = batch.key.is_some();
     batch.is_divisible = batch.may_be_sent_again();
-    let (receipt, _) = api.task.ingest(batch, account).await?;
+    let (receipt, _) = api.strangers.keep_from((&api.task, &read_with), batch, |batch| api.task.ingest(batch, account)).await?;
     if receipt.rest_from.is_some() {
         return Err(ApiError::unavailable("the batch spans too many windows to be logged at once; send it again"));
     }

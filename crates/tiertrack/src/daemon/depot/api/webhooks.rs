@@ -48,17 +48,11 @@ pub async fn receive(
         }
         parse::mapped(source, body, now, &vocabulary, &|name, _| vocabulary.is_or_was_sensor(name))
     };
-    let has_key = body::key_of(&request).is_some();
-    let (mut batch, account) = body::read_batch(&api, request, parse).await?;
-    let mut strangers = std::mem::take(&mut batch.strangers);
-    // A key is not kept with them, so a repeat of the request would be dated anew.
-    strangers.retain(|it| !(has_key && it.is_undated()));
-    api.strangers.date(&mut strangers, now, None);
+    let (batch, account) = body::read_batch(&api, request, parse).await?;
+    // The kept ones are older, and so have been without times for longer.
     api.strangers.admit(&api.task).await;
     api.task
         .note_undated(batch.as_strangers().map(|it| (it.sensor.clone(), it.is_undated().then_some(now))).collect())
         .await;
-    let reply = log_batch(&api, batch, account).await?;
-    api.strangers.keep(&api.task, &read_with, strangers).await;
-    Ok(reply)
+    api.strangers.keep_from((&api.task, &read_with), batch, |batch| log_batch(&api, batch, account)).await
 }

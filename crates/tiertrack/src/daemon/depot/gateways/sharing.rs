@@ -117,7 +117,7 @@ impl Sharing {
     fn send(&mut self, depot: &mut Depot<DiskLog>, mono: Mono, holders: &mut Holders) {
         let bytes = if self.sent.is_some() { Parcel::SMALL_BYTES } else { Parcel::MOST_BYTES };
         let (told, body) = match self.past.is_unasked {
-            _ if !depot.can_send_about_claims() => return,
+            _ if !depot.can_ask_roots() => return,
             true => (Vec::new(), Body::WantClaims { after: self.after.clone() }),
             false => match first_of(holders.untold(depot.restore_id()), bytes) {
                 told if told.is_empty() => return,
@@ -127,7 +127,7 @@ impl Sharing {
         // A question is small, and lines wait for its answer.
         let least = if told.is_empty() { RELAY_RETRY.0 } else { RELAY_TIMEOUT };
         self.rest = (2 * self.rest).min(RELAY_RETRY.1.max(RELAY_TIMEOUT)).max(least);
-        (self.sent, self.again_at) = (Some((depot.send_about_claims(mono, body), told)), mono + self.rest);
+        (self.sent, self.again_at) = (Some((depot.ask_roots(mono, body), told)), mono + self.rest);
     }
 
     fn save(&mut self, past: Past) {

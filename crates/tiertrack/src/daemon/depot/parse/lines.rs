@@ -14,21 +14,24 @@ use std::sync::Arc;
 use influxdb_line_protocol::{FieldValue, ParsedLine, parse_lines};
 use tiertrack_depot::Incoming;
 use tiertrack_mapping::unmarked;
-use tiertrack_query::Time;
+use tiertrack_query::{MAX_NAME, Time};
 
 use super::series::{Origin, Origins, Series, SeriesKey};
 use super::{BadBody, Batch, Dating, Flaw, Precision, decimal, excerpt};
+use crate::daemon::depot::strangers::Stranger;
 use crate::daemon::depot::vocabulary::Vocabulary;
 
 /// The field that holds a line's reading, where it has several.
 pub(super) const VALUE: &str = "value";
 /// The library holds all of a line's tags and fields at once, so the length of a line bounds its memory.
 const MAX_LINE: usize = 64 << 10;
+/// Each has a copy of its series, so they can take far more room than the body. This is about 50,000.
+const MOST_STRANGERS_BYTES: usize = 8 << 20;
 
 /// A line with no timestamp has the time `now` until [`Batch::date`] gives it one of its own.
 pub fn line_protocol(body: &[u8], precision: Precision, now: Time, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
     let (batch, origins) = Default::default();
-    let mut writer = Writer { batch, vocabulary, origins, precision, now, time: Ok(now), dating: Dating::OnArrival };
+    let mut writer = Writer { batch, vocabulary, origins, precision, now, time: Ok(now), dating: Dating::OnArrival, strangers_bytes: 0 };
     let mut take = |line: &[u8], parsed: Parsed| writer.take(line, parsed);
     let body = unmarked(body);
     let mut rest = &*body;
@@ -113,6 +116,7 @@ pub(super) struct Writer<'a> {
     /// Of the line that is being read.
     time: Result<Time, Flaw>,
     dating: Dating,
+    strangers_bytes: usize,
 }
 
 impl Writer<'_> {
@@ -143,11 +147,27 @@ impl Writer<'_> {
             let origin = || Origin::plain(Series { key: series.clone(), field: key.to_string() });
             match key.as_str() {
                 VALUE => self.push(&line.series.measurement, value(field), origin)?,
-                key if has_reading && !is_meant(key) => self.batch.note_extra(key),
+                key if has_reading && !is_meant(key) => {
+                    self.batch.note_extra(key);
+                    self.keep(key, value(field), origin);
+                }
                 key => self.push(key, value(field), origin)?,
             }
         }
         Ok(())
+    }
+
+    /// Adds a field of the line that is being read, which would be a reading if the depot had its sensor.
+    pub fn keep(&mut self, sensor: &str, value: Result<i64, Flaw>, origin: impl FnOnce() -> Origin) {
+        let (Ok(value), Ok(time)) = (value, self.time) else { return };
+        if self.strangers_bytes >= MOST_STRANGERS_BYTES {
+            self.batch.lacks_strangers = true;
+        } else if let Some(origin) = Some(origin()).filter(|it| !it.is_too_long() && sensor.len() <= MAX_NAME) {
+            let mut stranger = Stranger::new(Incoming { sensor, time, value }, self.dating);
+            stranger.line = Some(origin.line());
+            self.strangers_bytes += stranger.bytes();
+            self.batch.strangers.push(stranger);
+        }
     }
 
     /// Adds a reading of the line that is being read.

@@ -4,7 +4,7 @@ use tiertrack_depot::Incoming;
 use tiertrack_mapping::{Captures, Extracted, Mapping, Site};
 use tiertrack_query::Time;
 
-use super::{BadBody, Batch, Dating, Flaw, decimal, excerpt};
+use super::{BadBody, Batch, Dating, Flaw, decimal, excerpt, origin_of};
 use crate::daemon::depot::strangers::Stranger;
 use crate::daemon::depot::vocabulary::Vocabulary;
 
@@ -52,10 +52,22 @@ impl Batch {
     }
 
     /// Adds one that was kept. If it came without a time, it has been given one for good.
-    pub fn push_stranger(&mut self, stranger: &Stranger) -> Result<(), BadBody> {
+    pub fn push_stranger(&mut self, stranger: &Stranger, vocabulary: &Vocabulary) -> Result<(), BadBody> {
+        let origin = match stranger.line.as_ref().map(|line| origin_of(line, &stranger.sensor, vocabulary)) {
+            // The fleet that has its sensor reads that line otherwise.
+            Some(None) => {
+                self.note_extra(&stranger.sensor);
+                return Ok(());
+            }
+            origin => origin.flatten().map(|origin| {
+                self.origins.push(origin.into());
+                self.origins.len() as u32 - 1
+            }),
+        };
         let dating = if stranger.is_undated() { Dating::Stated } else { stranger.dating };
         self.push_as(Ok(Incoming { sensor: &stranger.sensor, time: stranger.time, value: stranger.value }), dating)?;
         self.frame_last(stranger.frame);
+        self.items.last_mut().into_iter().flatten().for_each(|item| item.origin = origin);
         Ok(())
     }
 }

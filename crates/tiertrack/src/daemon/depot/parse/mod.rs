@@ -126,8 +126,10 @@ pub struct Batch {
     items: Vec<Result<Item, Flaw>>,
     /// What came beside the readings and was passed over, such as a field `battery` that names no sensor.
     pub extras: BTreeSet<String>,
-    /// Those of them that would be readings, if their sensors had been moved here.
+    /// Those of them that would be readings, if their sensors had been put here.
     pub strangers: Vec<Stranger>,
+    /// It had no room for all of those.
+    pub lacks_strangers: bool,
     /// If it is too wide, the rest is left for its sender to offer again, and is not rejected.
     pub is_divisible: bool,
     pub is_from_broker: bool,
@@ -180,7 +182,7 @@ impl Batch {
 
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
-        let strangers = self.strangers.iter().map(|it| size_of_val(it) + it.sensor.len()).sum::<usize>();
+        let strangers = self.strangers.iter().map(Stranger::bytes).sum::<usize>();
         self.names.len()
             + size_of_val(self.items.as_slice())
             + strangers

@@ -39,19 +39,20 @@ impl Writer<'_> {
         let key = Arc::new(SeriesKey::of(parsed, |tag| !mapping.ignores_tag(tag)));
         let consulted = Vec::from_iter(mapping.consulted("fields"));
         let context = context(parsed, |field| consulted.contains(&field));
+        let origin = |sensor: &str, field| Origin {
+            series: Series { key: key.clone(), field },
+            naming,
+            meant: meant(vocabulary, Some(line).filter(|_| naming != Naming::Chosen), sensor),
+            context: context.clone(),
+        };
         for reading in found.readings {
             match reading {
-                Ok(Extracted { sensor, value, field, .. }) => {
-                    let origin = || Origin {
-                        series: Series { key: key.clone(), field },
-                        naming,
-                        meant: meant(vocabulary, Some(line).filter(|_| naming != Naming::Chosen), &sensor),
-                        context: context.clone(),
-                    };
-                    self.push(&sensor, decimal::value(&value), origin)?;
-                }
+                Ok(Extracted { sensor, value, field, .. }) => self.push(&sensor, decimal::value(&value), || origin(&sensor, field))?,
                 Err(bad) => self.batch.push(Err(bad.into()))?,
             }
+        }
+        for Extracted { sensor, value, field, .. } in found.strangers {
+            self.keep(&sensor, decimal::value(&value), || origin(&sensor, field));
         }
         Ok(())
     }
@@ -93,6 +94,7 @@ impl Writer<'_> {
                 }
                 _ => {
                     self.batch.note_extra(&own);
+                    self.keep(&own, value, || Origin::plain(Series { key: series.clone(), field: key.to_string() }));
                     continue;
                 }
             };
