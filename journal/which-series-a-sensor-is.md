@@ -33,5 +33,4 @@ Every line now has its series built and compared, where only tagged ones did. Th
 
 ## Keys
 
-Idempotency keys cannot go this way. There is one for each request, which the roots' budget could not carry, and each must be exactly as safe as its readings. So a key must be a record in their batch. A new disk would then have to fetch the log of its last
-100,000 keys, over a day, before it took a request with one, and a moved sensor's new depot would have to ask the old. That was not built.
+Idempotency keys cannot go this way. There is one for each request, which the roots' budget could not carry, and each must be exactly as safe as its readings. So [they are in the log](keys-in-the-log.md).

@@ -82,7 +82,12 @@ impl<L: Log> Depot<L> {
     }
 
     /// Call before these readings are offered at this log time.
-    pub(super) fn log_requests_again(&mut self, logged_at: Time, keys: &mut Unlogged, readings: &[Reading]) -> io::Result<()> {
+    pub(super) fn log_requests_again(
+        &mut self,
+        logged_at: Time,
+        keys: &mut Unlogged,
+        readings: &[Reading],
+    ) -> io::Result<()> {
         if keys.0.is_empty() || self.has_all(readings)? {
             return Ok(());
         }
@@ -142,7 +147,9 @@ impl<L: Log> Depot<L> {
         let (clock, links) = (self.clock.at(now), self.parents.open());
         let is_new_disk = self.log.tip().facts.resets.last().is_some_and(|it| clock < it.1 + STRAYS_MATTER_FOR);
         self.fetch_log(now, self.keys_matter_after(clock), Time::MAX)
-            || is_new_disk && !links.is_empty() && (self.fetcher.seeks_strays(now.mono, &links) || !self.strays.is_empty())
+            || is_new_disk
+                && !links.is_empty()
+                && (self.fetcher.seeks_strays(now.mono, &links) || !self.strays.is_empty())
                 && (self.session.is_some() || !self.has_stalled(now))
     }
 

@@ -15,7 +15,10 @@ fn send_with_a_key(world: &mut World) {
     let (time, site) = (now(world), &mut world.sites[1]);
     let (key, reading) = ([KeyedRequest { time, ..Default::default() }], Incoming { sensor: "s1-0", time, value: 0 });
     let depot = site.process.as_mut().unwrap();
-    assert_eq!(depot.ingest_request(site.clock.now(world.now), (&key, false), [Ok(reading)], false).unwrap().accepted, 1);
+    assert_eq!(
+        depot.ingest_request(site.clock.now(world.now), (&key, false), [Ok(reading)], false).unwrap().accepted,
+        1
+    );
 }
 
 /// How many keys its log has at the first moment at which it would take a new one.

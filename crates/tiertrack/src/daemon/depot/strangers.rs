@@ -40,7 +40,8 @@ const TEND_EVERY: Duration = Duration::from_millis(500);
 /// A depot's clock may be so far behind the roots'.
 const CLOCKS_APART: Time = 250;
 const ASK_EVERY: Duration = Duration::from_secs(2);
-const NO_ROOM: &str = "this sensor was put here before the depot heard, and there was no room to keep all that it may have sent";
+const NO_ROOM: &str =
+    "this sensor was put here before the depot heard, and there was no room to keep all that it may have sent";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stranger {
@@ -83,8 +84,7 @@ impl Stranger {
     /// Whether the depot would have taken it, if it had heard at once of each move.
     fn belongs_here(&self, arrival: Time, vocabulary: &Vocabulary) -> bool {
         let came = vocabulary.came.get(&self.sensor).into_iter().flatten().find(|&&time| Some(time) > self.came);
-        came.is_some_and(|&came| came <= self.time.max(arrival + MOVE_NOTICE.as_millis()))
-            && !self.had_left(vocabulary)
+        came.is_some_and(|&came| came <= self.time.max(arrival + MOVE_NOTICE.as_millis())) && !self.had_left(vocabulary)
     }
 
     /// The version of the fleet that has since added its sensor here.
@@ -146,7 +146,18 @@ impl Files {
             })
         });
         let (heard_for, searched_with, applied, awaited, asked_at) = Default::default();
-        Files { data: data.into(), older, newer, ends, dropped_to, heard_for, searched_with, applied, awaited, asked_at }
+        Files {
+            data: data.into(),
+            older,
+            newer,
+            ends,
+            dropped_to,
+            heard_for,
+            searched_with,
+            applied,
+            awaited,
+            asked_at,
+        }
     }
 
     fn is_empty(&self) -> bool {
@@ -185,7 +196,9 @@ impl Files {
                     Some((it, at, added))
                 })),
                 Record::Admitted(by) => {
-                    kept.retain(|(it, _, added)| added.is_some() || by.get(&it.sensor).is_none_or(|&came| came <= it.came));
+                    kept.retain(|(it, _, added)| {
+                        added.is_some() || by.get(&it.sensor).is_none_or(|&came| came <= it.came)
+                    });
                 }
                 Record::Added(done) => kept.retain(|it| it.2.is_none_or(|added| !done.contains(&added))),
                 Record::Dropped(_) => {}
@@ -270,7 +283,10 @@ impl Strangers {
         }
         strangers.iter_mut().for_each(|it| (it.came, it.fleet) = (read_with.last_came(&it.sensor), read_with.fleet));
         let (mut files, now) = (self.files.clone().lock_owned().await, task.date());
-        if strangers.iter().any(|it| it.belongs_here(now, &files.searched_with) || it.added_in(&files.searched_with).is_some()) {
+        if strangers
+            .iter()
+            .any(|it| it.belongs_here(now, &files.searched_with) || it.added_in(&files.searched_with).is_some())
+        {
             files.searched_with = Arc::default();
         }
         let keep = move || {
@@ -296,7 +312,8 @@ impl Strangers {
     async fn try_to_admit(&self, task: &Handle) -> Result<(), IntakeError> {
         let (mut files, vocabulary) = (self.files.clone().lock_owned().await, task.vocabulary());
         let (has_heard, last) = (files.hear_of_additions(task).await, files.searched_with.clone());
-        let is_as_it_was = Arc::ptr_eq(&last, &vocabulary) || (&last.came, &last.added) == (&vocabulary.came, &vocabulary.added);
+        let is_as_it_was =
+            Arc::ptr_eq(&last, &vocabulary) || (&last.came, &last.added) == (&vocabulary.came, &vocabulary.added);
         if is_as_it_was && !has_heard {
             files.searched_with = vocabulary;
             return Ok(());
@@ -386,7 +403,12 @@ mod tests {
         }
         let minutes = |came: &[Time], left| {
             Vec::from_iter(
-                Files::open(dir.path()).waiting(&after_moves(came, left)).unwrap().strangers.iter().map(|it| it.time / MINUTE),
+                Files::open(dir.path())
+                    .waiting(&after_moves(came, left))
+                    .unwrap()
+                    .strangers
+                    .iter()
+                    .map(|it| it.time / MINUTE),
             )
         };
         assert_eq!(minutes(&[2 * MINUTE], None), [3, 0, 5, 7]);

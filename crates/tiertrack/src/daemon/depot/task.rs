@@ -320,7 +320,9 @@ impl Handle {
                 Ok(found.inspect_err(|error| task.note_failure(error, "cannot look for a request's key"))?)
             };
             match self.call(look).await {
-                Ok(KeyUse::Unknown) if started.elapsed() < FETCH_WAIT / 5 => tokio::time::sleep(FETCH_WAIT / 1000).await,
+                Ok(KeyUse::Unknown) if started.elapsed() < FETCH_WAIT / 5 => {
+                    tokio::time::sleep(FETCH_WAIT / 1000).await
+                }
                 outcome => return outcome,
             }
         }

@@ -135,7 +135,8 @@ fn what_a_depot_took_of_a_new_sensor_before_it_heard_counts_from_when_that_was_a
     let apply = |network: &Network, left_out: &str| {
         let like = SENSORS.lines().find(|line| line.starts_with("t1,")).unwrap();
         let new = names.iter().filter(|&&name| name != left_out).map(|name| like.replacen("t1", name, 1) + "\n");
-        fs::write(network.path("fleet/sensors.csv"), format!("{}\n{}", SENSORS.trim_end(), String::from_iter(new))).unwrap();
+        fs::write(network.path("fleet/sensors.csv"), format!("{}\n{}", SENSORS.trim_end(), String::from_iter(new)))
+            .unwrap();
         succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
     };
     apply(&network, "");
@@ -144,8 +145,11 @@ fn what_a_depot_took_of_a_new_sensor_before_it_heard_counts_from_when_that_was_a
     for nodes in [&["h1", "h2"][..], &["d1"]] {
         nodes.iter().for_each(|node| network.restart(node));
         let time = now() + 3000;
-        network.await_source("d1", "has them", |it| it["readings"].as_u64() >= Some(12) && it["covered_to"].as_i64() > Some(time));
-        let mut new = Vec::from_iter(values(&network).into_iter().filter(|it| names.iter().any(|name| it.starts_with(name))));
+        network.await_source("d1", "has them", |it| {
+            it["readings"].as_u64() >= Some(12) && it["covered_to"].as_i64() > Some(time)
+        });
+        let mut new =
+            Vec::from_iter(values(&network).into_iter().filter(|it| names.iter().any(|name| it.starts_with(name))));
         new.sort();
         assert_eq!(new, ["door1/tagged=1", "gone=1", "hooked=1", "mapped=1", "plain=1", "plain=1"]);
     }

@@ -46,7 +46,12 @@ impl Entry {
     fn dates(&self) -> Dates {
         let Some(time) = self.arrival else { return self.dates.clone() };
         let runs = self.times.iter().flat_map(|(name, times)| {
-            (0..).zip(times).map(move |(place, own)| DatedRun { name: hash_of(name), place, count: 1, offset: own - time })
+            (0..).zip(times).map(move |(place, own)| DatedRun {
+                name: hash_of(name),
+                place,
+                count: 1,
+                offset: own - time,
+            })
         });
         Dates { names: None, time, runs: runs.collect() }
     }
@@ -57,7 +62,8 @@ pub fn records_of(RequestKey { key, body }: RequestKey, dates: &Dates) -> Vec<Ke
     let (key, names, time) = ([key as u64, (key >> 64) as u64], dates.names.unwrap_or(0), dates.time);
     let last = (dates.runs.len().saturating_sub(1) / RUNS_IN_A_RECORD) as u32;
     let mut runs = dates.runs.chunks(RUNS_IN_A_RECORD);
-    let record = |no| KeyedRequest { key, body, names, time, part: (no, last - no), runs: runs.next().unwrap_or(&[]).to_vec() };
+    let record =
+        |no| KeyedRequest { key, body, names, time, part: (no, last - no), runs: runs.next().unwrap_or(&[]).to_vec() };
     (0..=last).map(record).collect()
 }
 
@@ -221,7 +227,8 @@ mod tests {
     #[test]
     fn a_key_of_release_0_4_gives_its_times() {
         let dir = tempfile::tempdir().unwrap();
-        let entry = serde_json::json!({"key": 1, "body": 7, "follows": 10, "arrival": 1000, "times": {"a": [1501, 1502]}});
+        let entry =
+            serde_json::json!({"key": 1, "body": 7, "follows": 10, "arrival": 1000, "times": {"a": [1501, 1502]}});
         SideFile::open(dir.path().join("idempotency-keys"), |_, ()| {}).append(&[entry]).unwrap();
         let items = ["a", "b", "a", "b"].map(|sensor| serde_json::json!({"sensor": sensor, "value": 1}));
         let mut batch = json_with_optional_times(&serde_json::to_vec(&items).unwrap()).unwrap();

@@ -134,8 +134,12 @@ fn a_moved_sensors_field_goes_to_intake_under_its_own_name() {
 #[test]
 fn a_mapping_rejects_the_first_of_two_values_under_one_field_key() {
     for mapping in [BY_TAG, "values = [{ path = 'fields.*', sensor = '{tags.sensor}/{key}' }]"] {
-        let outcome = Site::with("s s/value", &format!("[m]\nmeasurement = 't'\n{mapping}")).write("t,sensor=s value=14,value=4");
-        assert!(matches!(&outcome[..], [last, first] if last.ends_with("=4") && first.contains("two values")), "{outcome:?}");
+        let outcome =
+            Site::with("s s/value", &format!("[m]\nmeasurement = 't'\n{mapping}")).write("t,sensor=s value=14,value=4");
+        assert!(
+            matches!(&outcome[..], [last, first] if last.ends_with("=4") && first.contains("two values")),
+            "{outcome:?}"
+        );
     }
 }
 

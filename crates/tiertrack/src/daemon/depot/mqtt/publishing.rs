@@ -85,11 +85,19 @@ impl Broker {
         match outcome {
             Ok(Ok(())) => Ok(Ok(())),
             _ if has_another => Ok(Err(anyhow!("it acknowledged the message, and kept an older one"))),
-            _ => bail!("it may have dropped the message, which cannot be read back; let the depot write and read {topic}"),
+            _ => bail!(
+                "it may have dropped the message, which cannot be read back; let the depot write and read {topic}"
+            ),
         }
     }
 
-    async fn after_refusal(&self, error: anyhow::Error, topic: &str, log_time: Time, mut state: State) -> anyhow::Error {
+    async fn after_refusal(
+        &self,
+        error: anyhow::Error,
+        topic: &str,
+        log_time: Time,
+        mut state: State,
+    ) -> anyhow::Error {
         let body = state.borrow_and_update().clone();
         if self.publish_what_it_takes(topic, log_time, body).await.is_ok_and(|is_taken| is_taken) {
             timeout(REPEAT_EVERY / 2, state.changed()).await.ok();

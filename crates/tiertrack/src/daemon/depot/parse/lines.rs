@@ -31,7 +31,16 @@ const MOST_STRANGERS_BYTES: usize = 8 << 20;
 /// A line with no timestamp has the time `now` until [`Batch::date`] gives it one of its own.
 pub fn line_protocol(body: &[u8], precision: Precision, now: Time, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
     let (batch, origins) = Default::default();
-    let mut writer = Writer { batch, vocabulary, origins, precision, now, time: Ok(now), dating: Dating::OnArrival, strangers_bytes: 0 };
+    let mut writer = Writer {
+        batch,
+        vocabulary,
+        origins,
+        precision,
+        now,
+        time: Ok(now),
+        dating: Dating::OnArrival,
+        strangers_bytes: 0,
+    };
     let mut take = |line: &[u8], parsed: Parsed| writer.take(line, parsed);
     let body = unmarked(body);
     let mut rest = &*body;

@@ -17,7 +17,8 @@ pub fn mapped(
     is_sensor: &dyn Fn(&str, Option<Time>) -> bool,
 ) -> Result<Batch, BadBody> {
     let site = Site { is_sensor, has_sensor_starting: &|start| vocabulary.has_sensor_starting(start), now };
-    let (extraction, mut batch) = (mapping.extract(captures, message, site)?, Batch { is_mapped: true, ..Batch::default() });
+    let (extraction, mut batch) =
+        (mapping.extract(captures, message, site)?, Batch { is_mapped: true, ..Batch::default() });
     extraction.extras.iter().for_each(|name| batch.note_extra(name));
     for reading in &extraction.readings {
         match reading {

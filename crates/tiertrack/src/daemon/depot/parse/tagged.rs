@@ -47,7 +47,9 @@ impl Writer<'_> {
         };
         for reading in found.readings {
             match reading {
-                Ok(Extracted { sensor, value, field, .. }) => self.push(&sensor, decimal::value(&value), || origin(&sensor, field))?,
+                Ok(Extracted { sensor, value, field, .. }) => {
+                    self.push(&sensor, decimal::value(&value), || origin(&sensor, field))?
+                }
                 Err(bad) => self.batch.push(Err(bad.into()))?,
             }
         }
