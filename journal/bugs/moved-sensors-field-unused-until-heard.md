@@ -8,6 +8,7 @@
 
 **Fix.** Each is kept with a line of its series, which is read again under the fleet that has the sensor. One without a time takes that of its request's key, so a repeat is a duplicate.
 Two of one sensor in one message used to get one time, and now get two.
+The first fix still lost the field in 3 runs of 24, which send it just after the move. What is kept was compared with the time of that request with no allowance for the two clocks, and now has 250 ms.
 
 **Cost.** A sync for each request that has an unused number, as Telegraf's often do. They share the 64 MiB of kept readings, and one request may keep 8 MiB.
 

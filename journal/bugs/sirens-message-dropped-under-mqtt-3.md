@@ -8,6 +8,7 @@
 
 **Fix.** The depot reads the retained message back. If that is another, it tries the short list. If there is none, it counts a failure and publishes again. It does not shorten then, since it may only lack the right to read.
 It reads on a second connection, since some brokers hang up on a forbidden subscription, and a new state never waits for it.
+Mosquitto hangs up after such an acknowledgement. The first fix took that for an ordinary failure, and never tried the short list.
 
 **Cost.** A connection for each change. A depot that may write the topic and not read it counts failures, and publishes every second or two.
 

@@ -84,7 +84,8 @@ impl Stranger {
     /// Whether the depot would have taken it, if it had heard at once of each move.
     fn belongs_here(&self, arrival: Time, vocabulary: &Vocabulary) -> bool {
         let came = vocabulary.came.get(&self.sensor).into_iter().flatten().find(|&&time| Some(time) > self.came);
-        came.is_some_and(|&came| came <= self.time.max(arrival + MOVE_NOTICE.as_millis())) && !self.had_left(vocabulary)
+        came.is_some_and(|&came| came <= self.time.max(arrival + MOVE_NOTICE.as_millis() + CLOCKS_APART))
+            && !self.had_left(vocabulary)
     }
 
     /// The version of the fleet that has since added its sensor here.

@@ -108,6 +108,7 @@ fn a_moved_sensors_field_counts_at_a_depot_that_had_not_heard_of_the_move() {
     assert_eq!(write(&network, "d2", "modbus t2=4,t1=12"), 204);
     ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
     eventually("d2 has the sensor", || (write(&network, "d2", "modbus t1=13") == 204).then_some(()));
+    network.await_source("d2", "has the field", |source| source["readings"].as_u64() >= Some(3));
     let time = now();
     let is_settled = |source: &Value| source["covered_to"].as_i64() > Some(time) && source["pending"] == 0;
     assert_eq!(network.await_source("d2", "has settled", is_settled)["readings"], 3, "the field is lost");

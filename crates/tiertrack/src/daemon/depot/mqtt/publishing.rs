@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use bytes::Bytes;
-use futures_util::future::Fuse;
+use futures_util::future::{Fuse, FusedFuture};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use rumqttc::{Packet, Publish, QoS, Subscribe};
 use tiertrack_query::Time;
@@ -38,6 +38,7 @@ impl Broker {
         let mut read_back = Box::pin(Fuse::terminated());
         state.mark_changed();
         loop {
+            let is_confirmed = read_back.is_terminated();
             tokio::select! {
                 retained = &mut read_back => {
                     let retained: anyhow::Result<anyhow::Result<()>> = retained;
@@ -52,7 +53,8 @@ impl Broker {
                     exchange(&mut connection, Packet::PingReq).await?;
                     continue;
                 }
-                _ = connection.next() => bail!(HungUp),
+                // Mosquitto acknowledges what it drops, and then hangs up.
+                _ = connection.next(), if is_confirmed => bail!(HungUp),
             }
             let body = state.borrow_and_update().clone();
             if let Err(error) = publish(&mut connection, &topic, body.clone(), true).await {
