@@ -1,6 +1,7 @@
 //! A lone root whose commands commit at once, for measurements and tests that need no replication.
 
 use super::{Command, Forward, Sequencer, Sessions, State};
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::timing::ROOT_TO_LEADER_HEARTBEAT;
 use tiertrack_protocol::{Effects, Event, Now, Traffic};
 
@@ -10,9 +11,12 @@ pub struct Solo {
 }
 
 impl Solo {
-    /// `id` is random, and not zero.
+    /// `id` is random, and not zero. It signs with a [`PretendKey`].
     pub fn new(id: u64, now: Now, state: &State) -> Solo {
-        Solo { sessions: Sessions::new(id, now), sequencer: Sequencer::new(id, id, now, state) }
+        Solo {
+            sessions: Sessions::new(id, now).with_notary(PretendKey::root()),
+            sequencer: Sequencer::new(id, id, now, state),
+        }
     }
 
     pub fn traffic(&self) -> Traffic {
