@@ -12,4 +12,6 @@ One finder for each set of labels was weighed first. The late reading would then
 
 **Still so.** A late reading that would end the run leaves it in two pieces, as it does with no relabel.
 
+The seeded comparison with SQLite had the same cut in its own query, so it could not see this. That query now joins such readings too.
+
 **Test.** `a_late_reading_that_follows_a_relabel_does_not_break_the_run_that_it_falls_in`.

@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
-use std::mem::{replace, take};
+use std::mem::replace;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -188,7 +188,9 @@ impl Follower {
                     // The depot may have heard of the change late, or have been sent older readings afterwards.
                     let end = cut_at(trial, &earlier).unwrap_or(Time::MAX).clamp(last, points[0].time);
                     self.cut_interrupted(period);
-                    let (own, has_joined_late) = (replace(&mut self.finder, next), take(&mut self.has_joined_late));
+                    let (own, has_joined_late) = (replace(&mut self.finder, next), self.has_joined_late);
+                    // These may be the labels that come back, to a run that began before what was read.
+                    self.has_joined_late &= own.as_ref().is_some_and(|it| it.first_failure().is_none());
                     self.interrupted = own.map(|finder| Interrupted {
                         subject: earlier,
                         finder,

@@ -135,19 +135,33 @@ async fn a_rule_finds_the_true_runs_however_far_they_reach_beyond_the_period() {
         for (when, spelt_out) in CONDITIONS[..6].repeat(3) {
             let (period, hours) = (period(rng), rng.i64(1..20));
             let read = ["kind", "max_c"].into_iter().find(|label| when.contains(label)).unwrap_or("''");
+            // A lot is consecutive readings under one label. It is late, and joins the run around it, if it holds under both labels.
+            let condition = spelt_out.unwrap_or(when);
             let truth = format!(
-                "WITH judged AS (SELECT *, ({}) IS TRUE AS holds, {read} AS label FROM log),
+                "WITH judged AS (SELECT *, ({condition}) IS TRUE AS holds, {read} AS label FROM log),
                  cuts AS (SELECT *, coalesce((SELECT min(at) FROM labels WHERE (sensor, stay) = (j.sensor, j.stay) AND at > j.logged AND {read} <> j.label),
                                              (SELECT at FROM ends WHERE (sensor, stay) = (j.sensor, j.stay))) AS cut FROM judged j),
+                 turns AS (SELECT *, (label, cut) IS NOT (lag(label) OVER own, lag(cut) OVER own) AS turn
+                           FROM cuts WINDOW own AS (PARTITION BY sensor, stay ORDER BY at)),
+                 lots AS (SELECT *, sum(turn) OVER (PARTITION BY sensor, stay ORDER BY at) AS lot FROM turns),
+                 lasts AS (SELECT sensor, stay, lot, label, cut, kind, max_c, holds, max(at) FROM lots GROUP BY sensor, stay, lot),
+                 enclosed AS (SELECT r.sensor, r.stay, r.lot, r.holds, depot, value, previous, b.label, b.cut, b.kind, b.max_c
+                              FROM lots r JOIN lasts b ON (b.sensor, b.stay, b.lot) = (r.sensor, r.stay, r.lot - 1)
+                                          JOIN lasts a ON (a.sensor, a.stay, a.lot) = (r.sensor, r.stay, r.lot + 1)
+                              WHERE b.holds AND (a.label, a.cut) IS (b.label, b.cut)),
+                 fitting AS (SELECT sensor, stay, lot, label, cut, lot - row_number() OVER (PARTITION BY sensor, stay ORDER BY lot) AS chain
+                             FROM enclosed GROUP BY sensor, stay, lot HAVING min(holds AND ({condition}) IS TRUE)),
+                 alternate AS (SELECT *, row_number() OVER (PARTITION BY sensor, stay, chain ORDER BY lot) % 2 AS is_late FROM fitting),
+                 joined AS (SELECT sensor, stay, depot, at, value, holds, iif(is_late, a.label, r.label) AS label, iif(is_late, a.cut, r.cut) AS cut
+                            FROM lots r LEFT JOIN alternate a USING (sensor, stay, lot)),
                  marked AS (SELECT *, (holds, label, cut) IS NOT (lag(holds) OVER own, lag(label) OVER own, lag(cut) OVER own) AS begins,
                                    iif((label, cut) IS (lead(label) OVER own, lead(cut) OVER own), lead(at) OVER own,
                                        max(at, coalesce(min(cut, lead(at) OVER own), cut, lead(at) OVER own))) AS next
-                            FROM cuts WINDOW own AS (PARTITION BY sensor, stay ORDER BY at)),
+                            FROM joined WINDOW own AS (PARTITION BY sensor, stay ORDER BY at)),
                  numbered AS (SELECT *, sum(begins) OVER (PARTITION BY sensor, stay ORDER BY at) AS run FROM marked)
                  SELECT sensor, depot, min(n.at) AS start, iif(count(next) = count(*), max(next), NULL) AS finish, min(value), max(value)
                  FROM numbered n WHERE holds GROUP BY sensor, stay, run
                  HAVING max(n.at) - start >= {} AND start < {} AND coalesce(finish > {}, 1) ORDER BY start, sensor",
-                spelt_out.unwrap_or(when),
                 hours * HOUR,
                 period.end,
                 period.start,
