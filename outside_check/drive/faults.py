@@ -1,7 +1,7 @@
 """What is done to the nodes. Each tier has one fault at a time, and the tiers' faults overlap.
 
-They stay within what the promises allow for. Only one hub ever loses its disk, and none is away for the 12 s that make
-a hole. A root that has lost its disk has rejoined before another fails.
+They stay within what the promises allow for. Only one hub ever loses its disk, and a root that has lost its disk has
+rejoined before another fails.
 """
 
 import math
@@ -24,12 +24,13 @@ from .network import until
 
 KINDS_BY_TIER = {
     "depots": ("kill", "pause", "cut", "wipe", "image", "clone"),
-    "hubs": ("kill", "pause", "cut", "wipe"),
-    "roots": ("kill", "pause", "wipe", "restore", "move", "relabel", "query"),
+    "hubs": ("kill", "pause", "cut", "wipe", "image"),
+    "roots": ("kill", "pause", "wipe", "image", "restore"),
+    "operator": ("move", "relabel", "query", "backup"),
 }
 KINDS = sorted({kind for kinds in KINDS_BY_TIER.values() for kind in kinds})
 # The busiest depot suffers most. One is spared, so that others' faults are all that could make it stale.
-VICTIMS = {"depots": ("d1", "d1", "d2", "d3"), "hubs": HUBS, "roots": ROOTS}
+VICTIMS = {"depots": ("d1", "d1", "d2", "d3"), "hubs": HUBS, "roots": ROOTS, "operator": ROOTS}
 
 
 class Saboteur:
@@ -55,12 +56,14 @@ class Saboteur:
             "move": self._move,
             "relabel": self._relabel,
             "query": self._add_query,
+            "backup": self._back_up,
         }
         deck = [kind for kind in KINDS_BY_TIER[self._tier] if kind in kinds]
+        rests = (3, 8, 15) if self._tier in ("roots", "operator") else (0.3, 2, 6)
         while deck:
             self._dice.shuffle(deck)
             for kind in deck:
-                if self._enough.wait(self._dice.choice((0.3, 2, 6))):
+                if self._enough.wait(self._dice.choice(rests)):
                     return
                 acts[kind](self._dice.choice(VICTIMS[self._tier]))
 
@@ -82,7 +85,7 @@ class Saboteur:
             self._network.insist("waiting", "GET queries", nodes=[root])
 
     def _linger(self) -> None:
-        time.sleep(self._dice.choice((0.1, 3, 14 if self._tier == "depots" else 8)))
+        time.sleep(self._dice.choice((0.1, 3, 8) if self._tier == "roots" else (0.1, 3, 14, 25)))
 
     def _disk(self, node: str) -> Path:
         return Path(self._network.nodes[node]["data"])
@@ -113,19 +116,20 @@ class Saboteur:
         with self._dead("wipe", victim):
             self._empty_disk(victim)
 
-    def _take_image(self, depot: str) -> Path:
-        """Copies a depot's disk, and lets it run on, so that the copy is old."""
-        image = self._network.folder / f"{depot}+{now()}"
-        with self._dead("kill", depot):
-            shutil.copytree(self._disk(depot), image)
+    def _take_image(self, node: str) -> Path:
+        """Copies a node's disk, and lets it run on, so that the copy is old."""
+        image = self._network.folder / f"{node}+{now()}"
+        with self._dead("kill", node):
+            shutil.copytree(self._disk(node), image)
         self._linger()
         return image
 
-    def _put_back_image(self, depot: str) -> None:
-        image = self._take_image(depot)
-        with self._dead("image", depot):
-            self._empty_disk(depot)
-            shutil.copytree(image, self._disk(depot), dirs_exist_ok=True)
+    def _put_back_image(self, node: str) -> None:
+        victim = HUBS[0] if node in HUBS else node
+        image = self._take_image(victim)
+        with self._dead("image", victim):
+            self._empty_disk(victim)
+            shutil.copytree(image, self._disk(victim), dirs_exist_ok=True)
 
     def _clone(self, depot: str) -> None:
         """Runs an old image beside the depot and sends to both. It has a last turn before it is switched off."""
@@ -155,8 +159,12 @@ class Saboteur:
         until(lambda: holds() or self._enough.is_set(), math.inf)
         until(holds)
 
+    def _back_up(self, _root: str) -> None:
+        """One that fails, as while the roots are down, leaves no file."""
+        self._network.run("backup", str(self._network.folder / f"{now()}.backup"))
+
     def _restore(self, root: str) -> None:
-        backup, node = str(self._network.folder / "backup"), self._network.nodes[root]
+        backup, node = str(self._dice.choice(sorted(self._network.folder.glob("*backup")))), self._network.nodes[root]
         with self._dead("restore", *ROOTS):
             for each in ROOTS:
                 self._empty_disk(each)

@@ -15,7 +15,7 @@ def judge(facts: Facts, verdict: Verdict) -> None:
     for listing in listings:
         snapshot = next(call for call in reversed(facts.snapshots) if call.received <= listing.sent)
         is_restored = record.restores_before(snapshot.sent) != record.restores_before(listing.received)
-        if not is_restored and not facts.was_undone(snapshot):
+        if not is_restored:
             for run in facts.runs(coverage_of(snapshot.reply)):
                 _judge_listed(run, listing.reply["excursions"], listing.sent, verdict)
 

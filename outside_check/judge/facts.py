@@ -80,20 +80,6 @@ class Facts:
     def count(self, source: Json) -> int:
         return bisect.bisect_right(self.log_times[source["depot"]], source["covered_to"] or 0)
 
-    def was_undone(self, snapshot: Call) -> bool:
-        """Whether a restore took this coverage back, and a clone or a move then had that time logged otherwise.
-
-        The archive is then no truth for the snapshot.
-        """
-        rebases = [(fault.node, fault.ended) for fault in self.record.faults if fault.kind == "clone"]
-        rebases += [(SENSORS[name].depot, move.asked_at) for name, move in self.moves.items()]
-        return any(
-            depot == source["depot"] and self.record.restores_before(snapshot.sent) < self.record.restores_before(by)
-            for source in snapshot.reply["sources"]
-            if source["readings"] != self.count(source)
-            for depot, by in rebases
-        )
-
     def lost_disks(self, node: str) -> list[Fault]:
         return [fault for fault in self.record.faults if fault.node == node and fault.kind in ("wipe", "image")]
 

@@ -39,13 +39,22 @@ def judge(facts: Facts, verdict: Verdict) -> None:
     for receipt in given:
         _judge_reply(receipt, verdict)
         for reading in filter(is_good, receipt.rejected):
-            has_moved = reading.sensor in facts.moves and facts.moves[reading.sensor].asked_at <= receipt.call.received
+            has_moved = _is_for_another_depot(facts, reading, receipt)
             is_contested = (receipt.call.node, reading[:2]) in contested
             verdict.check(Promise.NOT_REFUSED, has_moved or is_contested, reading, receipt.call.reply)
         taken = list(filter(is_good, receipt.taken))
         _judge_losses(facts, receipt, [reading for reading in taken if reading[:2] not in counted], verdict)
         settled = {r for r in taken if r[:2] in counted and r.sensor not in facts.moves and r not in maybe_pending}
         _judge_placing(receipt, [counted[reading[:2]] for reading in settled], verdict)
+
+
+def _is_for_another_depot(facts: Facts, reading: Reading, receipt: Receipt) -> bool:
+    """A moved sensor's new depot may reject it until it has heard of the move. The old one must name the new."""
+    if (move := facts.moves.get(reading.sensor)) is None:
+        return False
+    if receipt.depot == move.depot:
+        return bool(receipt.call.reply["fleet"] < move.version)
+    return move.asked_at <= receipt.call.received and move.depot in receipt.rejected[reading]
 
 
 def _judge_counted(facts: Facts, first_values: dict[Key, float], verdict: Verdict) -> None:
@@ -74,7 +83,7 @@ def _judge_losses(facts: Facts, receipt: Receipt, missing: list[Reading], verdic
     call = receipt.call
     verdict.check(Promise.NOT_LOST, receipt.may_be_lost or not missing, call.node, missing, call.reply)
     resets = (
-        source["reset_at"]
+        source["reset_at"] <= call.reply["through"]
         for snapshot, source in facts.sources()
         if source["depot"] == receipt.depot and snapshot.received > call.sent and source["reset_at"] is not None
     )

@@ -14,7 +14,8 @@ class Receipt:
     call: Call
     depot: str
     taken: list[Reading]
-    rejected: list[Reading]
+    # Each with its reason.
+    rejected: dict[Reading, str]
     # When a source was first seen with its `log`, covered to its `through`.
     confirmed_at: float
     # Its disk was lost before anything that it acknowledged from then on was seen to count.
@@ -32,10 +33,11 @@ def receipts(facts: Facts) -> list[Receipt]:
     for call in facts.record.answered("readings"):
         depot = call.node.partition("+")[0]
         batch = [Reading(**item) for item in call.body]
-        rejected = {item["index"] for item in call.reply["rejected"]}
+        rejected = {item["index"]: item["reason"] for item in call.reply["rejected"]}
         sightings = (at for at, covered_to in seen[depot, call.reply["log"]] if covered_to >= call.reply["through"])
         taken = [reading for index, reading in enumerate(batch) if index not in rejected]
-        receipt = Receipt(call, depot, taken, [batch[index] for index in rejected], next(sightings, math.inf))
+        reasons = {batch[index]: reason for index, reason in rejected.items()}
+        receipt = Receipt(call, depot, taken, reasons, next(sightings, math.inf))
         disks[call.node, sum(loss.ended < call.sent for loss in facts.lost_disks(call.node))].append(receipt)
 
     for (node, number), given in disks.items():

@@ -15,9 +15,6 @@ from .verdict import Promise, Verdict
 def judge(facts: Facts, verdict: Verdict) -> None:
     rows = _RowJudge(facts, verdict)
     for call in facts.record.answered("answers", "history"):
-        if facts.was_undone(call):
-            verdict.undone_snapshots += 1
-            continue
         for answer in call.reply["answers"]:
             rows.judge_answer(call.reply, answer)
     for call in facts.record.answered("history"):
@@ -124,10 +121,7 @@ def _ranks_fairly(query: Query, rows: list[Json], truth: Answer) -> bool:
 def _judge_since(facts: Facts, verdict: Verdict) -> None:
     for put in facts.record.answered("query"):
         query, first = QUERIES[put.path.removeprefix("queries/")], put.body["from"]
-        # A sliding row has no use for what has slid out of it already.
-        latest = max(first, put.received - query.over) if query.over else first
-        is_right = window_of(first, query.every, query.zone) <= put.reply["since"] <= latest
-        verdict.check(Promise.SINCE, is_right, put)
+        verdict.check(Promise.SINCE, put.reply["since"] == window_of(first, query.every, query.zone), put)
     for call in facts.snapshots:
         expected: dict[str, int | None] = {name: None for name, query in QUERIES.items() if not query.looks_back}
         for put in facts.record.answered("query"):

@@ -4,9 +4,10 @@ import itertools
 from collections import Counter
 from collections.abc import Iterator
 
-from ..fleet import DEPOTS, FOR, GRACE, SENSORS
-from ..record import Json
+from ..fleet import DEPOTS, GRACE, SENSORS
+from ..record import Call, Json
 from .facts import Counted, Facts
+from .sources import PATH_FOR
 from .verdict import Promise, Verdict
 
 
@@ -55,22 +56,18 @@ def _judge_explanation(facts: Facts, excursion: Json, verdict: Verdict) -> None:
 
 
 def _judge_notes(facts: Facts, verdict: Verdict) -> None:
-    record = facts.record
     kept = Counter(note["note"] for excursion in facts.excursions for note in excursion["acknowledgements"])
-    # A depot that has yet to hear of a move lists runs that will never count there.
-    after_a_move = {
-        excursion["id"]
-        for call in record.answered("browsing")
-        for excursion in call.reply["excursions"]
-        if (move := facts.moves.get(excursion["sensor"]))
-        and excursion["depot"] != move.depot
-        and excursion["start"] + FOR > move.asked_at
-    }
-    for call in record.answered("note"):
-        if call.node in DEPOTS:
-            is_lost = any(loss.ended > call.sent for loss in facts.lost_disks(call.node))
-            may_be_gone = is_lost or call.path.split("/")[1] in after_a_move
-        else:
-            may_be_gone = record.restores_before(call.sent) != record.restores_before(record.calls[-1].sent)
+    for call in facts.record.answered("note"):
         times = kept[call.body["note"]]
-        verdict.check(Promise.NOTES, times == 1 or (times == 0 and may_be_gone), times, call)
+        verdict.check(Promise.NOTES, times == 1 or (times == 0 and _went_with_its_disk(facts, call)), times, call)
+
+
+def _went_with_its_disk(facts: Facts, note: Call) -> bool:
+    """Whether a depot took it, and lost its disk before it had been seen to report long afterwards."""
+    reports = (
+        snapshot.received
+        for snapshot, source in facts.sources()
+        if source["depot"] == note.node and (source["covered_to"] or 0) > note.received
+    )
+    due = next(reports, note.received) + PATH_FOR
+    return note.node in DEPOTS and any(note.sent < loss.ended and loss.began < due for loss in facts.lost_disks(note.node))

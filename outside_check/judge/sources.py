@@ -19,9 +19,8 @@ def judge(facts: Facts, verdict: Verdict) -> None:
         verdict.check(Promise.TIME, is_true, call.node, call.sent, call.reply["time"])
     for call, source in facts.sources():
         covered_to = source["covered_to"] or 0
-        if not facts.was_undone(call):
-            count = facts.count(source)
-            verdict.check(Promise.COUNT, source["readings"] == count, call.sent, count, source)
+        count = facts.count(source)
+        verdict.check(Promise.COUNT, source["readings"] == count, call.sent, count, source)
         furthest = max(source["copied_to"] or 0, source["archived_to"] or 0)
         verdict.check(Promise.WATERMARKS, furthest <= covered_to, source)
         if source["hub"] not in call.reply["throttled"] and _has_had_path(facts, call, source["depot"]):
@@ -47,7 +46,22 @@ def _has_had_path(facts: Facts, call: Call, depot: str) -> bool:
         and depot not in hurt
         and not hurt.issuperset(HUBS)
         and len(hurt.intersection(ROOTS)) <= 1
+        and not _may_have_awaited_a_hub(facts, depot, since, call.received)
     )
+
+
+def _may_have_awaited_a_hub(facts: Facts, depot: str, since: int, until: int) -> bool:
+    """Restored roots, and a depot with another disk, wait for each hub that has been away since then."""
+    faults = facts.record.faults
+    doubts = [fault for fault in faults if fault.kind == "restore" or (fault.kind, fault.node) == ("clone", depot)]
+    for doubt in doubts + facts.lost_disks(depot):
+        back_at = doubt.ended
+        for away in sorted((fault for fault in faults if fault.node in HUBS), key=lambda fault: fault.began):
+            if away.began <= doubt.ended + PATH_FOR:
+                back_at = max(back_at, away.ended)
+        if doubt.began <= until and since <= back_at:
+            return True
+    return False
 
 
 def _judge_current(facts: Facts, call: Call, source: Json, verdict: Verdict) -> None:
@@ -59,8 +73,6 @@ def _judge_current(facts: Facts, call: Call, source: Json, verdict: Verdict) -> 
         if fault.node == depot and fault.kind != "clone"
     )
     verdict.check(Promise.STALE, time - covered_to <= stale_after and not is_gone, time, source)
-    if facts.was_undone(call):
-        return
     for name, sensor in SENSORS.items():
         if sensor.depot == depot and name not in facts.changes:
             stay = reversed(facts.stays.get((name, depot), []))
@@ -85,7 +97,6 @@ def _watermarks(snapshot: Json) -> dict[tuple[object, ...], int | None]:
 def _judge_order(facts: Facts, verdict: Verdict) -> None:
     """Each snapshot was asked for after the last had come."""
     for earlier, later in itertools.pairwise(facts.snapshots):
-        if facts.record.restores_before(earlier.sent) == facts.record.restores_before(later.received):
-            old, new = _watermarks(earlier.reply), _watermarks(later.reply)
-            fallen = {key: (old[key], new[key]) for key in old if key in new and (new[key] or 0) < (old[key] or 0)}
-            verdict.check(Promise.FORWARD, not fallen, later.node, later.sent, fallen)
+        old, new = _watermarks(earlier.reply), _watermarks(later.reply)
+        fallen = {key: (old[key], new[key]) for key in old if key in new and (new[key] or 0) < (old[key] or 0)}
+        verdict.check(Promise.FORWARD, not fallen, later.node, later.sent, fallen)

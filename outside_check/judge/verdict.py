@@ -11,7 +11,7 @@ class Promise(Enum):
     NOT_LOST = "An acknowledged reading counts, unless the only disk that held it was lost"
     NOT_DOUBLED = "No reading counts twice, at one depot or at two"
     NOT_INVENTED = "Only what was sent counts, and the first value stands"
-    LOSS_SHOWN = "If a lost disk takes readings with it, the source has `reset_at`, and `record` names the stretch"
+    LOSS_SHOWN = "If a lost disk takes readings with it, `reset_at` is before them, and `record` names the stretch"
     NOT_REFUSED = "A good reading is rejected only because its sensor has moved, and a request is refused only with 503"
     RECEIPT = "A receipt accounts for its whole batch, which counts by its `through`"
     LOGGED_AT = "`logged_at` lies between the request and its reply"
@@ -21,7 +21,7 @@ class Promise(Enum):
 
     COUNT = "A source's `readings` is exact"
     WATERMARKS = "`copied_to` and `archived_to` never pass `covered_to`"
-    FORWARD = "No version or coverage moves backward, except at a restore"
+    FORWARD = "No version or coverage moves backward, even at a restore"
     TIME = "`time` is within 5 s of the truth"
     STALE = "A depot that has not confirmed in is shown as stale"
     SILENT = "`silent` lists each quiet sensor, and no live one"
@@ -40,7 +40,7 @@ class Promise(Enum):
     EXPLAINED = "An excursion is explained only within a defrost and its grace, and then is"
     PAGED = "Every excursion that is not explained pages, and nothing else does"
     SIREN = "A siren is left with what is open and not explained"
-    NOTES = "Every note is kept once, unless a restore, a lost disk or a move took it"
+    NOTES = "Every note is kept once, unless the only disk that held it was lost"
 
     ASK = "`ask` gives what SQLite does"
     RULES_TEST = "`rules test` gives the true runs"
@@ -53,8 +53,6 @@ class Promise(Enum):
 class Verdict:
     checked: Counter[Promise] = field(default_factory=Counter)
     broken: dict[Promise, list[tuple[object, ...]]] = field(default_factory=dict)
-    # Those whose counts and rows could not be judged.
-    undone_snapshots: int = 0
 
     def check(self, promise: Promise, holds: object, *evidence: object) -> None:
         self.checked[promise] += 1
@@ -64,6 +62,5 @@ class Verdict:
     def summary(self) -> Json:
         return {
             "broken": {promise.name.lower(): len(evidence) for promise, evidence in self.broken.items()},
-            "undone_snapshots": self.undone_snapshots,
             "checked": {promise.name.lower(): self.checked[promise] for promise in Promise},
         }
