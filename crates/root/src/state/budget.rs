@@ -179,7 +179,8 @@ impl Budget {
     /// The hub may go on spending until it finds that its link has ended. If that `was_closed`, one packet will tell it.
     pub fn close(&mut self, now: Mono, hub: HubId, was_closed: bool) {
         let Some(account) = self.accounts.get_mut(&hub) else { return };
-        let Some(credit) = account.credit.take() else { return };
+        // A link that a backup had open has been granted nothing by these roots.
+        let Some(credit) = account.credit.take().filter(|credit| credit.granted > 0) else { return };
         let bytes = if was_closed { credit.balance().min(credit.usual()) } else { credit.balance() };
         account.written_off.retain(|it| now - it.0 <= WINDOW);
         account.written_off.push((now, bytes));
