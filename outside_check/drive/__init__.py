@@ -76,7 +76,7 @@ def _wait_for_rest(gateways: Gateways, screen: Screen) -> None:
 
 def _take_stock(network: Network, began: int) -> None:
     """Asks for all that the roots, the depots and the archive now hold."""
-    network.insist("answers", "GET answers")
+    added = {answer["query"] for answer in network.insist("answers", "GET answers").reply["answers"]}
     network.insist("excursions", "GET excursions")
     for depot in DEPOTS:
         network.insist("log", "GET readings", nodes=[depot])
@@ -87,7 +87,7 @@ def _take_stock(network: Network, began: int) -> None:
     period = ["--archive", network.archive, "--from", str(began - 130 * DAY), "--to", str(now())]
     network.run("rules", "test", "--when", RULE["when"], "--for", RULE["for"], *period)
     for name, query in QUERIES.items():
-        if query.every and not query.over:
+        if query.every and not query.over and name in added:
             first = began - (120_000 if query.every in ("10s", "1m") else 130 * DAY)
             network.insist("history", f"GET answers?query={name}&from={first}")
             network.run("ask", query.sql(), *period, "--every", query.every, "--zone", query.zone, subject=name)

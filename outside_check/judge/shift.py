@@ -70,4 +70,6 @@ def _went_with_its_disk(facts: Facts, note: Call) -> bool:
         if source["depot"] == note.node and (source["covered_to"] or 0) > note.received
     )
     due = next(reports, note.received) + PATH_FOR
-    return note.node in DEPOTS and any(note.sent < loss.ended and loss.began < due for loss in facts.lost_disks(note.node))
+    return note.node in DEPOTS and any(
+        note.sent < loss.ended and loss.began < due for loss in facts.lost_disks(note.node)
+    )

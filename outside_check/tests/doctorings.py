@@ -63,7 +63,9 @@ def probes_excursion(record: Record, *, explained: bool) -> Json:
 
 def shift_figure(figure: Json, by: float) -> None:
     for key in ("value", "low", "high"):
-        figure[key] += by
+        # A superseded row has only one end.
+        if figure[key] is not None:
+            figure[key] += by
 
 
 @breaks(Promise.NOT_LOST, readings.judge)
@@ -94,6 +96,14 @@ def a_disk_takes_a_reading_with_it_in_silence(record: Record) -> None:
     next(it for it in receipts(Facts(record)) if it.may_be_lost).call.body[0]["time"] += 1
     for _, source in Facts(record).sources():
         source["reset_at"] = None
+
+
+@breaks(Promise.LOSS_SHOWN, readings.judge)
+def a_reset_is_shown_later_than_the_reading_that_it_took(record: Record) -> None:
+    lost = next(it for it in receipts(Facts(record)) if it.may_be_lost).call
+    lost.body[0]["time"] += 1
+    for _, source in Facts(record).sources():
+        source["reset_at"] = lost.reply["through"] + 1
 
 
 @breaks(Promise.NOT_REFUSED, readings.judge)

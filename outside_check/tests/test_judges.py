@@ -1,7 +1,7 @@
 """The judges accept the record of a real run, and reject it once it has been doctored to break any one promise.
 
-`honest.jsonl.xz` is a minute of every fault but `clone`, less its folder's name and its tokens. If the fleet or the
-record's shape changes, make another.
+`honest.jsonl.xz` is 110 s of every fault but `image`, `clone` and `backup`, less its folder's name and its tokens.
+If the fleet or the record's shape changes, make another.
 """
 
 import unittest
