@@ -305,6 +305,7 @@ impl<'a> View<'a> {
             || !query.is_filled(summary.filled, key.window)
             || summary.any_released
             || is_held_back
+            || snapshot.left_out.keys().any(|&id| snapshot.is_left_out(id, query))
         {
             (summary.time, summary.lived_to, summary.stale) = (Time::MAX, Time::MAX, 0);
             for &id in contributors.iter() {
