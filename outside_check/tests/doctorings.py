@@ -63,9 +63,7 @@ def probes_excursion(record: Record, *, explained: bool) -> Json:
 
 def shift_figure(figure: Json, by: float) -> None:
     for key in ("value", "low", "high"):
-        # A superseded row has only one end.
-        if figure[key] is not None:
-            figure[key] += by
+        figure[key] += by
 
 
 @breaks(Promise.NOT_LOST, readings.judge)
@@ -205,7 +203,7 @@ def a_reading_stays_pending(record: Record) -> None:
 def out_of_bound(name: str) -> Doctor:
     def doctor(record: Record) -> None:
         query = QUERIES[name]
-        row = [row for row in last_rows(record, name) if row["value"] is not None][-1]
+        row = [row for row in last_rows(record, name) if row["value"] is not None and not row.get("superseded")][-1]
         figure = row["values"]["a"] if len(query.items) > 1 else row
         bound = abs(figure["value"]) * query.within / 100 if query.is_relative else query.within
         shift_figure(figure, -2.1 * bound - 0.03)
