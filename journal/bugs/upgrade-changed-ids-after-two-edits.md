@@ -1,0 +1,14 @@
+# An upgrade changes ids and ends after two edits of a rule
+
+**Found by** a review of restores and upgrades, on real processes.
+
+**Steps.** Under 0.4.0, cut a depot off during a run. Edit the rule to `value > 9`, and 10 s later its `for` to 6 s. Mend the link, end the run, and write a note on each excursion. Stop cleanly, and run the new `up`.
+Two excursions become three. `….1` was uncut, 39 s long and noted. It is now cut at 22 s and has no note, which is on `….2`.
+
+**Cause,** by the code. 40959835 added `own >= end` to what is now `goes_on_as_twin`, and it also applies while a log of 0.4.0 is replayed. It shows before 437fe761 too.
+
+**Fix to try.** Leave that test out if `is_as_release_0_4`.
+
+From 0.3.0, with no outage, the same edits make `….1` and `….2` swap ids. That has no control. The reports come again as one, so the ordinals are probably given in another order: try that of the rule's versions.
+
+**Still open.** It was found too close to the release of 0.5.0 for that fix to be tried safely.
