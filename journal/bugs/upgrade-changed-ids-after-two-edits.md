@@ -7,8 +7,8 @@ Two excursions become three. `….1` was uncut, 39 s long and noted. It is now c
 
 **Cause,** by the code. 40959835 added `own >= end` to what is now `goes_on_as_twin`, and it also applies while a log of 0.4.0 is replayed. It shows before 437fe761 too.
 
-**Fix to try.** Leave that test out if `is_as_release_0_4`.
+**Fix.** That comparison is left out of the replay. So a run that 0.4.0 wrongly took for a repeat stays as that release listed it.
 
-From 0.3.0, with no outage, the same edits make `….1` and `….2` swap ids. That has no control. The reports come again as one, so the ordinals are probably given in another order: try that of the rule's versions.
+**Test.** `a_replay_of_release_0_4_lists_no_run_for_the_first_of_two_edits_in_an_outage`.
 
-**Still open.** It was found too close to the release of 0.5.0 for that fix to be tried safely.
+**Still open.** From 0.3.0, with no outage, the same edits make `….1` and `….2` swap ids. That has no control. The reports come again as one, so the ordinals are probably given in another order: try that of the rule's versions.

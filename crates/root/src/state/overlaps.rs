@@ -150,7 +150,9 @@ impl State {
         let is_previewed = |rule| self.is_previewed(id.depot, rule);
         let is_proof = |rule| !is_previewed(rule) || is_previewed(id.rule) || self.is_as_release_0_4;
         let mut twins = self.twins(id, is_previewed(id.rule));
-        twins.any(|(twin, ending)| is_proof(twin.rule) && ending.is_none_or(|(own, is_cut)| is_cut && own >= end))
+        // Release 0.4.0 took any cut twin for the run, and the ids that it gave rest on that.
+        let reaches = |own| own >= end || self.is_as_release_0_4;
+        twins.any(|(twin, ending)| is_proof(twin.rule) && ending.is_none_or(|(own, is_cut)| is_cut && reaches(own)))
     }
 
     /// Call once a report's events have been taken, and what it has overtaken has been cut. It lists the repeats that are other runs.

@@ -16,6 +16,14 @@ fn network(has_period: bool) -> World {
     world
 }
 
+fn stay_warm(world: &mut World) {
+    for _ in 0..30 {
+        let reading = (now(world), WARM);
+        send(world, 0, &[reading]);
+        world.run_for(1000).unwrap();
+    }
+}
+
 /// Every other reading is warm, so some parcel ends with one.
 #[test]
 fn a_moved_loggers_one_batch_lists_no_lone_warm_reading() {
@@ -35,13 +43,6 @@ fn a_moved_loggers_one_batch_lists_no_lone_warm_reading() {
 #[test]
 fn a_run_is_listed_past_an_edit_of_its_rule_though_its_sensor_moves_in_the_same_outage() {
     let mut world = network(false);
-    let stay_warm = |world: &mut World| {
-        for _ in 0..30 {
-            let reading = (now(world), WARM);
-            send(world, 0, &[reading]);
-            world.run_for(1000).unwrap();
-        }
-    };
     stay_warm(&mut world);
     after(&mut world, Action::cut(OLD, None), 0);
     put_rule(&mut world, 16_000);
@@ -79,4 +80,26 @@ fn a_value_stands_through_a_move_if_no_reading_ends_it_in_time() {
         after(&mut world, Action::Mend { node: OLD }, 40_000);
         assert!(excursion_starts(&world).contains(&opened));
     }
+}
+
+/// The ids and notes in that release's log rest on what it listed.
+#[test]
+fn a_replay_of_release_0_4_lists_no_run_for_the_first_of_two_edits_in_an_outage() {
+    let listed = [false, true].map(|is_replay| {
+        let mut world = network(false);
+        if is_replay {
+            world.control.state.act_as_release_0_4();
+        }
+        stay_warm(&mut world);
+        after(&mut world, Action::cut(OLD, None), 0);
+        for lasts in [5000, 6000] {
+            put_rule(&mut world, lasts);
+            stay_warm(&mut world);
+        }
+        after(&mut world, Action::Mend { node: OLD }, 0);
+        stay_warm(&mut world);
+        stay_warm(&mut world);
+        world.control.state.excursions().newest_first(None, false).count()
+    });
+    assert_eq!(listed, [3, 2]);
 }
