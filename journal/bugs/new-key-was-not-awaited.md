@@ -9,6 +9,11 @@ Stop h1. Restore with h2's `history`, as on a new machine. Start h2 and mend d2.
 
 **Cause.** `is_shut_out` and `is_hub_shut_out` go by the serial that the backup last saw. The history brings the revocation, and not the new key.
 
-**Fix to try.** Enter it in the history when a revoked node is first heard under another key. Or excuse only a node that has been turned away since the restore.
+**Fix.** A node that is heard under another key gets an entry in the history, `NewKey`, of tens of bytes. It does not wait for the old key's revocation, which may come second.
+A stolen hub can claim any key for any depot, so a node gets at most four more entries than there have been revocations.
 
-**Still open.** It was found too close to the release of 0.5.0 for that fix to be tried safely.
+**Not chosen.** To excuse only a node that has been turned away since the restore. A revoked node that is switched off would then stop every depot.
+
+**Still open.** A history that has the revocation and not yet the new key. By the code, also a depot that joined after the backup and then had its key replaced by hand, since the backup has no facts of it to correct.
+
+**Tests.** `nodes_that_were_given_new_keys_are_awaited_unless_those_are_revoked_too`, and those beside it.

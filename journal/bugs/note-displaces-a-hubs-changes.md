@@ -10,4 +10,4 @@ By the code, `Settled` and `FleetShown` do the same, and the latter needs nobody
 
 **Fix to try.** If the roots' own tail has only entries that `can_wait`, take the hub's blocks and enter those again after them. Or keep them in a chain of their own.
 
-**Still open.** It was found too close to the release of 0.5.0 for that fix to be tried safely.
+**Still open.** It was found too close to the release of 0.5.0 for that fix to be tried safely. Other hubs already hold the note, so their histories would have to be cut back too.

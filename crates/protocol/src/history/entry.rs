@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    Catalog, Coverage, DepotId, FleetDiff, FleetEdit, Millis, Problems, QueryText, RuleId, RuleText, SensorNo, Time,
-    Version,
+    Catalog, Coverage, DepotId, FleetDiff, FleetEdit, HubId, Millis, Problems, QueryText, RuleId, RuleText, SensorNo,
+    Time, Version,
 };
 
 use crate::maintenance::Maintenance;
@@ -102,6 +102,17 @@ pub enum Act {
         fleet: Version,
         at: Time,
     },
+    /// A hub or depot has been heard under another key. Restored roots await it, though the key that their backup knows is revoked.
+    NewKey {
+        node: KeyHolder,
+        serial_tag: u16,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyHolder {
+    Hub(HubId),
+    Depot(DepotId),
 }
 
 /// A network as it was founded, or as it was migrated.

@@ -74,6 +74,7 @@ impl State {
             Act::Settled { depot, what, is_written_off } => {
                 return self.settle(depot, is_written_off, AuditEntry { time: entry.time, who: entry.who, what });
             }
+            Act::NewKey { node, serial_tag } => return self.recall_key(node, serial_tag),
             Act::FleetShown { depot, fleet, at } => {
                 self.note_date(depot, at, entry.time);
                 return self.note_fleet_shown(depot, fleet, at);
@@ -177,7 +178,9 @@ impl State {
         self.recall_joins(&revocations.joins);
         let (serials, tokens) = (&revocations.certificates - self.access.revoked(), self.access.revoke(revocations));
         let what = match act {
-            Act::Begin(_) | Act::LetGo { .. } | Act::Released { .. } => unreachable!("nobody asks for it"),
+            Act::Begin(_) | Act::LetGo { .. } | Act::Released { .. } | Act::NewKey { .. } => {
+                unreachable!("nobody asks for it")
+            }
             Act::Maintenance(_) | Act::Acknowledged { .. } | Act::Settled { .. } | Act::FleetShown { .. } => {
                 unreachable!("it changes no catalog")
             }

@@ -61,6 +61,10 @@ impl State {
         self.catch_up.expect(first as DepotId..self.depots.len() as DepotId);
     }
 
+    pub(super) fn deferred(&self) -> impl Iterator<Item = &Act> {
+        self.history.deferred.iter().map(|entry| &entry.act)
+    }
+
     pub(super) fn record_deferred(&mut self) {
         std::mem::take(&mut self.history.deferred).into_iter().for_each(|entry| self.record(entry));
     }

@@ -12,7 +12,10 @@ use super::State;
 use crate::Outcome;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::enrolment::{NodeFacts, PublicKey};
-use tiertrack_protocol::history::Act;
+use tiertrack_protocol::history::{Act, KeyHolder};
+
+/// How many more new keys of one node are entered than there have been revocations. A stolen hub can claim any number.
+const SPARE_KEYS: usize = 4;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Registry {
@@ -35,6 +38,9 @@ pub(super) struct Registry {
     /// The joins that a restore took out of `joined`. They go by name, since it may have taken their depots too.
     recalled_joins: BTreeSet<(String, u64)>,
     pub moves: super::moves::Moves,
+    /// Whose each new key in the history is.
+    #[serde(default)]
+    new_keys: Vec<KeyHolder>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -186,13 +192,45 @@ impl State {
     pub(super) fn hear_facts(&mut self, hub: HubId, nodes: Vec<(String, NodeFacts)>) {
         for (name, mut facts) in nodes {
             if name == self.catalog.hubs[hub as usize].name {
+                self.enter_key_if_new(KeyHolder::Hub(hub), &facts);
                 self.registry.hubs.insert(hub, facts);
             } else if let Some(depot) = self.working_depot(&name) {
                 // A link outlives a renewal, so one hub may still know only the certificate from before.
                 let known = self.registry.depots.get(&depot).filter(|known| known.serial_tag == facts.serial_tag);
                 facts.expires = known.map_or(facts.expires, |known| known.expires.max(facts.expires));
+                self.enter_key_if_new(KeyHolder::Depot(depot), &facts);
                 self.registry.depots.insert(depot, facts);
             }
         }
     }
+
+    fn facts_mut(&mut self, node: KeyHolder) -> Option<&mut NodeFacts> {
+        match node {
+            KeyHolder::Hub(hub) => self.registry.hubs.get_mut(&hub),
+            KeyHolder::Depot(depot) => self.registry.depots.get_mut(&depot),
+        }
+    }
+
+    fn enter_key_if_new(&mut self, node: KeyHolder, facts: &NodeFacts) {
+        let serial_tag = facts.serial_tag;
+        if self.facts_mut(node).is_none_or(|known| known.serial_tag == serial_tag) || self.has_revoked_key(facts) {
+            return;
+        }
+        if self.registry.new_keys.iter().filter(|&&it| it == node).count() < self.revoked().count() + SPARE_KEYS {
+            self.registry.new_keys.push(node);
+            self.record_new(String::new(), self.ticked_at.unwrap_or(0), Act::NewKey { node, serial_tag });
+        }
+    }
+
+    /// Takes a key from the history, unless a newer one has been heard since the restore.
+    pub(super) fn recall_key(&mut self, node: KeyHolder, serial_tag: u16) {
+        self.registry.new_keys.push(node);
+        let has_newer = self.deferred().any(|act| matches!(act, Act::NewKey { node: other, .. } if *other == node));
+        if let Some(facts) = self.facts_mut(node).filter(|_| !has_newer) {
+            facts.serial_tag = serial_tag;
+        }
+    }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,88 @@
+//! What restored roots know of keys and revocations.
+
+use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub};
+
+use super::*;
+use crate::{Change, Command};
+
+/// Its hub has the key 10, and its depot 11.
+fn founded() -> State {
+    let fleet = Fleet {
+        hubs: vec![FleetHub { name: "h".into(), address: None }],
+        depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+        ..Fleet::default()
+    };
+    let catalog = Catalog::found(&fleet, &Default::default()).unwrap().into();
+    let mut state = State::default();
+    state.apply(Command::Found { catalog, tuning: Default::default(), admin: [0; 32], time: 1 });
+    hear_keys(&mut state, [10, 11]);
+    state
+}
+
+fn hear_keys(state: &mut State, tags: [u16; 2]) {
+    let [hub, depot] = tags.map(|serial_tag| NodeFacts { serial_tag, ..NodeFacts::default() });
+    state.hear_facts(0, vec![("h".into(), hub), ("d".into(), depot)]);
+}
+
+fn revoke(state: &mut State, serials: [u64; 2]) {
+    for serial in serials {
+        assert!(matches!(state.administer("admin".into(), 2, Change::RevokeCertificate { serial }), Outcome::Done));
+    }
+}
+
+/// A backup from the founding, with the history that `lost` had.
+fn restored(lost: &State) -> State {
+    let mut state = founded();
+    state.branch(lost.restore_id + 1);
+    state.await_reports();
+    state.take_own_history(lost.history().blocks()[state.history().blocks().len()..].to_vec());
+    State::restore(&state.snapshot()).unwrap()
+}
+
+fn awaited(state: &State) -> Vec<&str> {
+    state.awaited_hubs().map(|it| it.0).chain(state.depots_to_catch_up()).collect()
+}
+
+#[test]
+fn nodes_that_were_given_new_keys_are_awaited_unless_those_are_revoked_too() {
+    let mut state = founded();
+    revoke(&mut state, [10, 11]);
+    hear_keys(&mut state, [20, 21]);
+    assert_eq!(awaited(&restored(&state)), ["h", "d"]);
+    revoke(&mut state, [20, 21]);
+    assert!(awaited(&restored(&state)).is_empty());
+}
+
+#[test]
+fn nodes_are_awaited_if_their_old_keys_were_revoked_after_the_change() {
+    let mut state = founded();
+    hear_keys(&mut state, [20, 21]);
+    revoke(&mut state, [10, 11]);
+    assert_eq!(awaited(&restored(&state)), ["h", "d"]);
+}
+
+#[test]
+fn a_hub_cannot_fill_the_history_with_keys() {
+    let mut state = founded();
+    (20..200).for_each(|tag| hear_keys(&mut state, [tag; 2]));
+    assert_eq!(state.history().entries().count(), 1 + 2 * SPARE_KEYS);
+}
+
+#[test]
+#[should_panic(expected = "they are not awaited")]
+fn known_issue_a_new_key_that_the_restored_history_lacks_is_not_awaited() {
+    let mut state = founded();
+    revoke(&mut state, [10, 11]);
+    let copy = State::restore(&state.snapshot()).unwrap();
+    hear_keys(&mut state, [20, 21]);
+    assert_eq!(awaited(&restored(&copy)), awaited(&restored(&state)), "they are not awaited");
+}
+
+#[test]
+#[should_panic(expected = "the revocation is undone")]
+fn known_issue_a_second_restore_undoes_a_revocation_that_was_made_during_the_wait() {
+    let mut state = restored(&founded());
+    revoke(&mut state, [11, 12]);
+    assert!(state.is_revoked(11));
+    assert!(restored(&state).is_revoked(11), "the revocation is undone");
+}
