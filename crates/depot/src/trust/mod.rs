@@ -135,6 +135,9 @@ impl<L: Log> Depot<L> {
         if let Some(wall) = warrant.terms.wall {
             self.trust.time.hear(wall, asked_at, now.mono);
         }
+        // The log may follow this warrant with no welcome, and the depot must still be able to sign for it once the roots have gone back.
+        let vouched = warrant.terms.wall.into_iter().fold(warrant.terms.reach, Ord::max);
+        self.trust.reach = self.trust.reach.max(ClockOffset::new(vouched, now.mono));
         for (_, mut message) in waiting {
             if !self.parents.has(conn) {
                 break;

@@ -267,6 +267,26 @@ fn depots_follow_a_root_that_boots_ahead_where_no_two_clocks_agree() {
     }
 }
 
+/// The roots' horizon stands still while they are off, so only the depots can then vouch for their logs.
+#[test]
+fn depots_that_followed_a_fast_time_still_report_once_it_is_put_right() {
+    for boots_fast in [true, false] {
+        let (mut world, node) = (network(1, 2), Node::Root(0));
+        match boots_fast {
+            true => reboot(&mut world, node, HOUR, 60_000),
+            false => after(&mut world, Action::SetClock { node, error: HOUR }, 660_000),
+        }
+        assert!(world.control.state.cursor(0).time > EPOCH + HOUR);
+        after(&mut world, Action::Unplug { node }, 100_000);
+        let corrected_at = EPOCH + HOUR + world.now;
+        reboot(&mut world, node, 0, 90_000);
+        world.look(true).unwrap();
+        for source in &world.shown.0.sources {
+            assert!(!source.stale && source.covered_to > Some(corrected_at), "{source:?}");
+        }
+    }
+}
+
 /// Everything is off for so long. Then the root, the two hubs and the two depots boot, each with this error and after this delay, or
 /// stay off. Returns it after 150 s, and the greatest error of the root's time from 20 s on.
 fn after_a_stop(off_for: Millis, boots: [Option<(Millis, Millis)>; 5]) -> (World, Millis) {
