@@ -46,3 +46,23 @@ fn what_a_command_shows_a_depot_is_good_there_and_not_at_the_roots() {
     }
     assert_eq!(succeeded(network.cli("d1", &["export", "readings", "t1"])).lines().count(), 2);
 }
+
+/// One that runs 0.4.0 does not.
+#[test]
+fn readings_are_exported_from_a_depot_that_does_not_say_that_it_is_one() {
+    const RECORD: &str = "logged_at,sensor,time,value\n1,t1,1,4\n";
+    let depot = Router::new().route("/api/v1/readings", axum::routing::get(async || RECORD));
+    let listener = RUNTIME.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let server = RUNTIME.spawn(axum::serve(listener, depot).into_future());
+    let output = Network::start().cli("d1", &["export", "readings", "t1", "--url", &url]);
+    server.abort();
+    assert_eq!(succeeded(output), RECORD);
+}
+
+#[test]
+#[should_panic(expected = "it was shown the whole token")]
+fn known_issue_a_general_command_shows_the_whole_token_to_a_depot_that_does_not_say_that_it_is_one() {
+    let network = Network::start();
+    assert!(!shown(&network, false, &[&["excursions"]]).contains(&network.token), "it was shown the whole token");
+}

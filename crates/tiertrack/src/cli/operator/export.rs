@@ -166,7 +166,7 @@ type Depot = (String, Option<Client>);
 
 /// The sensor's present depot, and then the network's others, since a root knows only where it is now.
 fn depots_of(sensor: &str, args: &ClientArgs) -> anyhow::Result<(Client, Vec<Depot>)> {
-    let Some(network) = args.network()? else { return Ok((check_is_no_root(args.connect()?, sensor)?, Vec::new())) };
+    let Some(network) = args.network()? else { return Ok((args.connect()?.for_depot(), Vec::new())) };
     let (root, _waiting) = (args.connect()?, spinner("Finding the sensor's depot"));
     let History { depot, .. } = from_value(root.get(&format!("/api/v1/history?sensor={}&points=1", escape(sensor)))?)?;
     // Only `nodes.json` knows their addresses.
@@ -181,15 +181,16 @@ fn depots_of(sensor: &str, args: &ClientArgs) -> anyhow::Result<(Client, Vec<Dep
     Ok((present, others.map(|source| (source.depot.to_string(), client(&source.depot))).collect()))
 }
 
-/// Whatever answers there was meant to be a depot, so it is not shown the whole token even if it says that it is a root.
-fn check_is_no_root(client: Client, sensor: &str) -> anyhow::Result<Client> {
-    ensure!(
-        client.is_at_depot()?,
-        "{} is a root, or is no depot, and keeps no readings. Give the --url of the depot of {sensor}, which the page shows, \
-         or read the archive with `tiertrack record {sensor} --archive URL`",
-        client.url()
-    );
-    Ok(client.for_depot())
+/// A root cannot be told from a depot of 0.4.0, which does not say what it is, without showing it the whole token.
+fn cannot_read(node: &Client, sensor: &str) -> String {
+    let failure = format!("cannot read {sensor} from a depot at {}", node.url());
+    match node.is_at_depot() {
+        Ok(false) => format!(
+            "{failure}. If that is a root, which keeps no readings, give the --url of the depot of {sensor}, which the page shows, \
+             or read the archive with `tiertrack record {sensor} --archive URL`"
+        ),
+        _ => failure,
+    }
 }
 
 fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<()> {
@@ -218,8 +219,7 @@ fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<
         client.iter().for_each(|client| drop(note_gaps(client)));
     }
 
-    let record =
-        depot.stream(&path).with_context(|| format!("cannot read {sensor} from a depot at {}", depot.url()))?;
+    let record = depot.stream(&path).with_context(|| cannot_read(&depot, sensor))?;
     // Nearly all come in order, and those wait in a file. Only the others are sorted in memory.
     let (mut in_order, mut newest) = (BufWriter::new(tempfile::tempfile()?), None);
     for line in BufReader::new(progress.wrap_read(record)).lines() {
