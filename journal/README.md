@@ -95,9 +95,17 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Which labels a report goes by](fleet-in-the-archive.md)
 - [Covered log that nobody holds](holes.md)
 - [A log that can change its line](rebasing-a-log.md)
+- [Keys in the log](keys-in-the-log.md)
+- [Depots sign what hubs keep](signed-copies.md)
 
 **Roots and their disks**
 - [Upgrading a root's folder from 0.4.0](replaying-a-log-of-0.4.md)
+- [Restored roots wait](restores-wait.md)
+- [The roots sign what goes down](roots-sign-what-goes-down.md)
+- [Can the roots check a hub against its depots?](checking-a-hubs-sums.md)
+- [One owner for the list of excursions](one-list-of-excursions.md)
+- [A maintenance waits for no upload](a-maintenance-waits-for-no-upload.md)
+- [Judging pages in the simulator](judging-pages.md)
 - [A root whose disk went back in time](old-disks.md)
 - [A root whose bytes are wrong](damaged-roots.md), on disk or in memory
 - [Elections on a slow disk](slow-disks-and-elections.md)
@@ -300,6 +308,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [A newcomer's trial of the documents](runs/newcomer.md)
 - [Upgrading to release 0.4.0, and installing it](runs/release-0.4.0-trials.md)
 - [The first fixes for 0.5, and their second readings](runs/first-fixes-of-0.5.md)
+- [The fixes of 0.5 that changed the protocol](runs/protocol-fixes-of-0.5.md)
 
 ## Terms
 
