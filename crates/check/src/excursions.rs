@@ -136,9 +136,13 @@ impl Excursions {
             let before = earlier.remove(&listed.id);
             let notes = HashSet::from_iter(listed.acknowledgements.iter().map(|it| it.note.clone()));
             let was_noted = before.as_ref().filter(|_| !is_restored).map_or(&[][..], |it| &it.acknowledgements);
-            if !listed.acknowledgements.starts_with(was_noted)
-                || self.notes.get(&listed.id).is_some_and(|given| !given.is_subset(&notes))
-            {
+            // Notes are listed oldest first, so one that has just come from a depot may go before those of the roots.
+            let given = self.notes.get(&listed.id);
+            let in_place = listed
+                .acknowledgements
+                .iter()
+                .filter(|it| was_noted.contains(it) || given.is_some_and(|all| all.contains(&it.note)));
+            if !in_place.take(was_noted.len()).eq(was_noted) || given.is_some_and(|given| !given.is_subset(&notes)) {
                 found.add(Kind::Excursion, at, || format!("{listed:?} has lost its acknowledgement"));
             }
             if notes.len() < listed.acknowledgements.len()
