@@ -30,5 +30,5 @@ The third ran in memory beside five builds, until packets were 32 s late, and wa
 
 ## Seeds
 
-Signatures and notes changed the timing of every seed. Eight of those that were set aside stopped failing, and ten others began to. Their plans are kept.
+Signatures and notes changed the timing of every seed. Eight of those that were set aside stopped failing, and eight others began to. Their plans are kept. Eight open plans failed under none of 100 timings, and are now dormant.
 Seeds 756, 1022 and 1315 come from the fix for a reopened depot's row. Its `covered_to` now agrees with its `coverage`, but its value can still include some of that depot.
