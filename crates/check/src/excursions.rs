@@ -24,6 +24,9 @@ use super::timing::Lags;
 use super::violation::{Kind, Violations};
 use super::{GRACE, Ms};
 
+/// How the notes end that are written at depots.
+pub const AT_DEPOT: &str = "at the depot";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rule {
     pub name: String,
@@ -138,10 +141,8 @@ impl Excursions {
             let was_noted = before.as_ref().filter(|_| !is_restored).map_or(&[][..], |it| &it.acknowledgements);
             // Notes are listed oldest first, so one that has just come from a depot may go before those of the roots.
             let given = self.notes.get(&listed.id);
-            let in_place = listed
-                .acknowledgements
-                .iter()
-                .filter(|it| was_noted.contains(it) || given.is_some_and(|all| all.contains(&it.note)));
+            let in_place =
+                listed.acknowledgements.iter().filter(|it| was_noted.contains(it) || !it.note.ends_with(AT_DEPOT));
             if !in_place.take(was_noted.len()).eq(was_noted) || given.is_some_and(|given| !given.is_subset(&notes)) {
                 found.add(Kind::Excursion, at, || format!("{listed:?} has lost its acknowledgement"));
             }

@@ -170,6 +170,7 @@ fn rejects_a_note_that_is_replaced_doubled_or_moved() {
         found(|run| run.excursions = record(run, noted))
     };
     assert_eq!(found_with(&["seen", "mended"]), []);
+    assert_eq!(found_with(&["saw it at the depot", "seen"]), []);
     for wrong in [&["mended"][..], &["seen", "mended", "seen"], &["mended", "seen"]] {
         assert_eq!(found_with(wrong), [Excursion], "{wrong:?}");
     }

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use super::client::{Api, Nodes, Role};
 use super::clock::now;
+use tiertrack_check::excursions::AT_DEPOT;
 use tiertrack_check::violation::{Kind, Violations};
 
 /// Doors stand in for defrosts, since they open and close all the time.
@@ -58,7 +59,7 @@ pub async fn write_notes(depots: Vec<Api>) {
         let write = async {
             let (id, _) = list(depot, "acknowledged=false").await.ok()?.pop_last()?;
             let request = depot.call(Method::POST, &format!("/api/v1/excursions/{id}/acknowledge"));
-            request.json(&json!({"note": format!("saw {id} at the depot")})).send().await.ok()
+            request.json(&json!({"note": format!("saw {id} {AT_DEPOT}")})).send().await.ok()
         };
         // It may be dead or paused.
         tokio::time::timeout(5 * NOTE_EVERY, write).await.ok();
