@@ -39,11 +39,13 @@ impl PendingInquiry {
             responses.truncated = state.keep_leaders(cell, &mut depots);
         }
         let mut awaited: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
+        // The archive may have the sensor from another depot, or from after the backup that this one's cursor is of.
+        let has_archive = matches!(question, Question::History { .. })
+            && (0..state.catalog.depots.len() as DepotId).any(|depot| state.cursor(depot).archival.to >= 0);
         for depot in depots {
             let cohort = state.depots[depot as usize].cohort.map(|id| &state.cohorts[&id]);
             let own = cohort.filter(|cohort| state.link_of(cohort).is_some()).and_then(|cohort| cohort.hub);
             // Any hub can read the archive of a depot that is away.
-            let has_archive = matches!(question, Question::History { .. }) && state.cursor(depot).archival.to >= 0;
             let working =
                 (0..).zip(&state.hubs).filter(|(_, record)| has_archive && record.is_connected() && !record.is_down());
             match own.or(working.map(|(hub, _)| hub).next()) {
