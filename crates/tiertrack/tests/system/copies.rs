@@ -66,6 +66,9 @@ fn an_old_image_and_the_original_take_turns_and_what_either_is_sent_counts_once(
     network.kill("copy");
     network.restart("d1");
     network.await_ready("d1");
+    // It is ready before it has heard that it must rebase, and gives 503 while it does.
+    let ready_at = now();
+    network.await_source("d1", "has reported again", |it| it["covered_to"].as_i64() > Some(ready_at + 1000));
     let source = log_and_cover(&network, 5.0);
     assert_eq!((&source["readings"], &source["lost"], &source["broke_at"]), (&json!(7), &json!([]), &Value::Null));
 }

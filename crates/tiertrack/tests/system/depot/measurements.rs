@@ -57,7 +57,12 @@ fn a_second_measurement_under_one_tag_is_left_out_and_named_after_a_restart_too(
     assert_eq!(values(&network), ["cellar/humidity=55", "cellar=9", "fridge=4", "fridge=5"]);
     assert!(unused(&network).contains("fridge/battery"));
     network.await_source("d1", "is rejecting", |source| source["rejecting"] == json!(["two_measurements"]));
-    let shown = succeeded(network.cli("r1", &["rejections", "d1"]));
+    // A depot that has just restarted may be changing hubs, and cannot be asked meanwhile.
+    let ask = || {
+        Some(network.cli("r1", &["rejections", "d1"]))
+            .filter(|it| !String::from_utf8_lossy(&it.stderr).contains("HTTP 504"))
+    };
+    let shown = succeeded(crate::common::eventually("it is within reach", ask));
     assert!(shown.contains("`temperature`") && shown.contains("`humidity`"), "{shown}");
 }
 
