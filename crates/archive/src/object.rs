@@ -21,7 +21,7 @@ use crate::section::{Coverage, Order, Part, Section};
 use crate::{Error, Result};
 
 const MAGIC: &[u8] = b"TTAR";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// The magic, the version and the length of the index.
 const HEADER: usize = 9;
 const LARGEST_INDEX: u64 = 256 << 20;
@@ -61,7 +61,7 @@ pub(crate) fn read_index(path: &Path, start: &[u8], size: u64) -> Result<Vec<Sec
         part.offset = offset;
         offset = part.range().end;
     }
-    if path.filename() != Some(&name(&sections, index).text()) {
+    if path.filename() != Some(&name(start[MAGIC.len()], &sections, index).text()) {
         return Err(damaged(path, "it has been renamed"));
     }
     for section in sections.iter_mut().filter(|section| !section.coverage.is_bounded()) {
@@ -91,7 +91,7 @@ pub(crate) fn parse_index(version: u8, plain: &[u8]) -> Option<Vec<Section>> {
     whole::<Vec<_>>(plain)?.into_iter().map(with_order).collect()
 }
 
-fn name(sections: &[Section], index: &[u8]) -> Name {
+fn name(version: u8, sections: &[Section], index: &[u8]) -> Name {
     fn hull(ranges: impl Iterator<Item = (i64, i64)>) -> RangeInclusive<i64> {
         let (first, last) = ranges.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).unwrap_or_default();
         first..=last
@@ -99,7 +99,8 @@ fn name(sections: &[Section], index: &[u8]) -> Name {
     let logged = sections.iter().filter_map(|section| section.coverage.all().span());
     let read = sections.iter().flat_map(|section| &section.blocks).map(|block| (block.first, block.last));
     let read = read.chain(sections.iter().flat_map(Section::rejected).map(|it| (it.first, it.last)));
-    let read = read.chain(sections.iter().filter_map(|section| section.order.as_ref()?.pending));
+    let read =
+        read.chain(sections.iter().filter_map(|section| section.order.as_ref()?.pending).filter(|_| version >= 3));
     Name { logged: hull(logged.map(|(after, to)| (after + 1, to))), read: hull(read), digest: hex(&digest(index)) }
 }
 
@@ -107,8 +108,11 @@ fn name(sections: &[Section], index: &[u8]) -> Name {
 pub(crate) fn assemble(folder: Path, sections: &[Section], parts: &[u8]) -> (Path, Bytes) {
     let mut deflater = DeflateEncoder::new(Vec::new(), Compression::default());
     let index = deflater.write_all(&plain_index(sections)).and_then(|()| deflater.finish()).expect("a vector can grow");
-    let bytes = [MAGIC, &[VERSION], &(index.len() as u32).to_le_bytes(), &index, parts].concat();
-    (folder.join(name(sections, &index).text()), bytes.into())
+    let full_name = name(VERSION, sections, &index);
+    // The versions differ only in names, and release 0.4.0 reads the second.
+    let version = if name(2, sections, &index).read == full_name.read { 2 } else { VERSION };
+    let bytes = [MAGIC, &[version], &(index.len() as u32).to_le_bytes(), &index, parts].concat();
+    (folder.join(full_name.text()), bytes.into())
 }
 
 /// A whole object, in memory.

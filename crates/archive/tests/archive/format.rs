@@ -63,3 +63,10 @@ async fn the_second_format_is_read() {
     assert_eq!(crate::logs::tail(&archive, log.end(), -1).await.1, log.batches);
     assert_eq!(problems(&archive, &[]).await, [""; 0]);
 }
+
+/// Release 0.4.0 wrote it. One reading counts, and one that is an hour older is pending.
+#[tokio::test]
+async fn the_second_format_has_no_pending_reading_in_its_names() {
+    let archive = in_folder(&sample("format-2-pending"));
+    assert_eq!(record(&archive, "a").await.unwrap(), [Point { time: 1_799_506_886_000, value: 4000 }]);
+}
