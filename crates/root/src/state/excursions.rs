@@ -331,7 +331,13 @@ impl State {
         let looked_back = self.cursor(depot).looked_back();
         let is_final =
             |it: &ExcursionEvent| self.catalog.rules.get(it.rule).is_some_and(|it| it.terms.born <= looked_back);
-        let (first, previewed): (Vec<_>, Vec<_>) = events.iter().copied().partition(is_final);
+        let (mut first, previewed): (Vec<_>, Vec<_>) = events.iter().copied().partition(is_final);
+        // What a rule found while in force goes before all that its replacement finds, as it does if the depot is current.
+        let was_in_force =
+            |it: &ExcursionEvent| self.catalog.rules.get(it.rule).is_some_and(|rule| Some(it.at) <= rule.ended_at);
+        if !self.is_as_release_0_4 {
+            first.sort_by_key(|it| if was_in_force(it) { it.rule } else { RuleId::MAX });
+        }
         first.into_iter().chain(previewed).for_each(|event| self.take_event(report, event, &mut ended_repeats));
         self.cut_as_of_report(report, events);
         if !ended_repeats.is_empty() || !self.excursions.repeats.is_empty() {

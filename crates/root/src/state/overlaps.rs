@@ -1,9 +1,11 @@
 //! Lists a run once where a rule and its replacement are both in force.
 //!
 //! They always are for a while: the new one starts at the root's cursor, and the old one ends where the depot hears. A run that both
-//! find is listed under whichever confirms it first, and is a *repeat* under the other. That lists it too only if it proves to be
+//! find is listed under the old if that confirmed it while in force, or else under whichever confirms it first. It
+//! is a *repeat* under the other. That lists it too only if it proves to be
 //! another run: if it ends elsewhere, or outlasts the listed one, as it does when a change of rule has cut that.
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Relabels, RuleId, RunEnd, SensorNo, Stage, Time};
 
@@ -157,8 +159,14 @@ impl State {
 
     /// Call once a report's events have been taken, and what it has overtaken has been cut. It lists the repeats that are other runs.
     pub(super) fn review_repeats(&mut self, (depot, relabels): (DepotId, &Relabels), ended: Vec<EndedRepeat>) {
-        ended.into_iter().for_each(|repeat| self.list_unless_repeat(repeat));
-        for (id, repeat) in self.excursions.take_repeats(depot) {
+        let mut held = self.excursions.take_repeats(depot);
+        // A run's ordinals go by the order of the edits, however its log is cut into reports.
+        let is_in_order = !self.is_as_release_0_4;
+        let turn = |id: ExcursionId| is_in_order.then_some(id.rule);
+        held.sort_by_key(|it| turn(it.0));
+        let mut ended = ended.into_iter().sorted_by_key(|it| turn(it.0)).peekable();
+        for (id, repeat) in held {
+            ended.peeking_take_while(|it| turn(it.0) <= turn(id)).for_each(|it| self.list_unless_repeat(it));
             let twins = self.ends_of_twins(repeat.place(id));
             match self.cut_at(repeat.place(id), relabels) {
                 None if twins.contains(&None) => self.excursions.hold(id, repeat),
@@ -171,5 +179,6 @@ impl State {
                 Some(end) => self.list_ended_excursion(id, repeat, end, true),
             }
         }
+        ended.for_each(|repeat| self.list_unless_repeat(repeat));
     }
 }

@@ -177,7 +177,7 @@ fn a_late_reading_widens_an_excursion_at_its_depot_and_leaves_its_id_and_its_not
 
 #[test]
 fn a_run_has_the_roots_ids_when_its_rule_is_changed_with_or_without_an_uplink() {
-    for (link, listed) in [(MEND, 2), (CUT, 1)] {
+    for link in [MEND, CUT] {
         let mut world = staffed();
         put_rule(&mut world, 10_000);
         play(&mut world, &[(MEND, 10_000), (link, 1000)]);
@@ -189,7 +189,7 @@ fn a_run_has_the_roots_ids_when_its_rule_is_changed_with_or_without_an_uplink() 
         read(&mut world, 0, WARM, 5000);
         play(&mut world, &[(MEND, 20_000), (REBOOT, 10_000)]);
         let at_root = at_root(world);
-        assert_eq!((at_root.len(), at_root.last()), (listed, Some(&(id, "a".into()))));
+        assert_eq!((at_root.len(), at_root.last()), (2, Some(&(id, "a".into()))));
     }
 }
 

@@ -64,3 +64,26 @@ fn a_run_that_is_first_told_of_under_a_former_id_waits_for_the_cut_of_its_twin()
     assert_eq!(report(&mut state, at(42_000), &[]), [(1, 10_000, false), (0, 10_000, true)]);
     assert_eq!(Vec::from_iter(state.excursions.open().map(|id| id.start)), [30_000]);
 }
+
+/// Restored roots get in one report what had come in two. The later rule's `for` is met sooner.
+#[test]
+fn a_run_that_a_rule_confirmed_while_in_force_is_listed_under_it_whatever_its_replacement_finds_sooner() {
+    let runs = [(1, 30_000, 35_000), (0, 30_000, 36_000)];
+    assert_eq!(report(&mut edited(), at(50_000), &runs), [(1, 30_000, false), (0, 30_000, true)]);
+}
+
+#[test]
+fn a_run_that_outlasts_two_edits_and_ends_in_one_report_has_its_ids_in_the_order_of_the_edits() {
+    let mut state = edited();
+    let text = RuleText { when: "value > 6".into(), held_for: "5s".into(), ..RuleText::default() };
+    let change = Change::PutRule { name: "hot".into(), text };
+    state.apply(Command::Admin { who: String::new(), time: 60_000, change });
+    let events =
+        [(35_000, Stage::Confirmed(30_000), 0..3), (70_000, Stage::Ended(70_000), 2..3)].map(|(at, stage, rules)| {
+            rules.map(move |rule| ExcursionEvent { rule, sensor: 0, at, stage, extremes: Some(Extremes::of(9000)) })
+        });
+    let before = std::mem::replace(&mut state.depots[0].reported.cursor, Cursor { version: 3, ..at(80_000) });
+    state.take_excursions(0, before, &Vec::from_iter(events.into_iter().flatten()));
+    let listed = state.excursions.newest_first(None, false).map(|(id, it)| (id.rule, it.ordinal, it.is_cut));
+    assert_eq!(Vec::from_iter(listed), [(2, 2, false), (1, 1, true), (0, 0, true)]);
+}
