@@ -174,3 +174,24 @@ fn every_section_of_the_promises_leads_to_its_tests() {
         }
     }
 }
+
+#[test]
+fn each_section_of_the_promises_says_where_its_tests_are_and_they_are_there() {
+    fn has_tests(path: &Path) -> bool {
+        match fs::read_dir(path) {
+            Ok(mut entries) => entries.any(|entry| has_tests(&entry.unwrap().path())),
+            Err(_) if path.parent().unwrap().ends_with("sim/scripts") => true,
+            Err(_) => fs::read_to_string(path).is_ok_and(|it| it.contains("#[test]") || it.contains("#[tokio::test")),
+        }
+    }
+    let repository = repository();
+    let text = fs::read_to_string(repository.join("PROMISES.md")).unwrap();
+    for section in text.split("\n## ").skip(1).filter(|it| !it.starts_with("What is not promised")) {
+        let title = section.lines().next().unwrap();
+        let line =
+            section.lines().find(|it| it.starts_with("Tests: [")).unwrap_or_else(|| panic!("{title} has no tests"));
+        for link in line.split("](").skip(1).map(|rest| rest.split_once(')').unwrap().0) {
+            assert!(has_tests(&repository.join(link)), "{title}: {link} has no tests");
+        }
+    }
+}

@@ -22,7 +22,7 @@ const LOG_LINES_SHOWN: usize = 25;
 pub struct Network {
     pub token: String,
     pub nodes: Vec<Node>,
-    program: String,
+    pub program: String,
     up: Option<Group>,
     /// Nodes that the test has started, which `up` knows nothing of.
     restarted: HashMap<String, Group>,

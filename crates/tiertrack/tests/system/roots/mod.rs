@@ -3,7 +3,7 @@
 mod damage;
 mod restored_waits;
 mod revocations;
-mod rolling_forward;
+pub mod rolling_forward;
 mod watch;
 
 use std::collections::BTreeMap;

@@ -24,7 +24,7 @@ fn apply(network: &Network, added: &[&str]) {
     network.await_source("d3", "knows the sensor", |source| source["fleet"] == version);
 }
 
-pub(super) fn restore_with(network: &mut Network, options: &[&str]) {
+pub fn restore_with(network: &mut Network, options: &[&str]) {
     network.wipe("r1");
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
     succeeded(
