@@ -104,6 +104,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [The roots sign what goes down](roots-sign-what-goes-down.md)
 - [Can the roots check a hub against its depots?](checking-a-hubs-sums.md)
 - [One owner for the list of excursions](one-list-of-excursions.md)
+- [Where the documents disagreed](where-the-documents-disagreed.md)
 - [A maintenance waits for no upload](a-maintenance-waits-for-no-upload.md)
 - [Judging pages in the simulator](judging-pages.md)
 - [A root whose disk went back in time](old-disks.md)

@@ -25,7 +25,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "there is only ever one")]
 enum Change {
-    /// Add or replace a query, after showing what it will cost. Changing anything but its alarm starts a new answer.
+    /// Add or replace a query, after showing what it will cost. Changing anything but its alarm or its wording starts a new answer.
     Put {
         #[arg(value_parser = addressable)]
         name: String,

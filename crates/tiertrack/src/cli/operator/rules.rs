@@ -18,7 +18,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Change {
-    /// Add or replace a rule. Changing anything but its unit or its severity cuts its open excursions.
+    /// Add or replace a rule. Changing anything but its unit, its severity or its wording cuts its open excursions.
     Put {
         #[arg(value_parser = addressable)]
         name: String,

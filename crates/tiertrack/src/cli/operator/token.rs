@@ -44,9 +44,9 @@ pub enum Command {
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum RoleName {
-    /// Send readings to one depot.
+    /// Send readings to one depot, and read its log.
     Send,
-    /// Read answers, queries and status.
+    /// Read answers, queries, status and depots' logs.
     View,
     /// Read, and acknowledge excursions.
     Acknowledge,
