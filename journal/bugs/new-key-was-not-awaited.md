@@ -14,6 +14,9 @@ A stolen hub can claim any key for any depot, so a node gets at most four more e
 
 **Not chosen.** To excuse only a node that has been turned away since the restore. A revoked node that is switched off would then stop every depot.
 
-**Still open.** A history that has the revocation and not yet the new key. By the code, also a depot that joined after the backup and then had its key replaced by hand, since the backup has no facts of it to correct.
+**A second fix.** A history may have the revocation and not yet the new key. So a revoked hub is excused only once most roots have shown `history` files of their own, which cannot all have missed it.
+Otherwise it is awaited until it is given up. A depot's new key is at the hub that it linked to. One that joined after the backup has no facts there, so its key is now taken from the history alone.
+
+**Cost.** After a restore on new machines, a revoked hub that is still in the fleet needs a `give-up`. A lone root cannot tell an old copy of its own file from the last.
 
 **Tests.** `nodes_that_were_given_new_keys_are_awaited_unless_those_are_revoked_too`, and those beside it.

@@ -8,6 +8,8 @@ The token is listed again, d1 is held, and answers get 503. With no note, or on 
 **Cause.** A note is now an entry in the same chain. It takes the place of h1's, and `gather` replaces a parted history unasked.
 By the code, `Settled` and `FleetShown` do the same, and the latter needs nobody to act. Giving up is now usual, since a hub that is down stops every depot.
 
-**Fix to try.** If the roots' own tail has only entries that `can_wait`, take the hub's blocks and enter those again after them. Or keep them in a chain of their own.
+**Fix.** The roots [merge a history that has parted from theirs](../merging-histories.md), unless both have changed the catalog or one token's name.
 
-**Still open.** It was found too close to the release of 0.5.0 for that fix to be tried safely. Other hubs already hold the note, so their histories would have to be cut back too.
+**Cost.** The hub sends its fork once, and keeps its old file as `history.*.old`.
+
+**Tests.** `notes_and_revocations_do_not_displace_the_changes_of_a_hub_that_was_given_up`, and `forks_of_any_lengths_are_merged_with_each_entry_once_whichever_is_heard_first`. Every case of restores has notes again.

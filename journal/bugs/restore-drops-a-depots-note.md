@@ -6,6 +6,8 @@
 
 **Cause.** `add_depot_note` makes no entry, and relies on the depot to send it again. By the code, so does `keep_unmatched`.
 
-**Fix to try.** Enter both, once find 2 is fixed.
+**Fix.** Both make an entry, `DepotNote`. Restored roots take it as if its depot were sending it again, and keep it until they can.
 
-**Still open.** It was found too close to the release of 0.5.0 for that fix to be tried safely.
+**Cost.** Each such note goes to every hub once, as the roots' own do, and stays in the history for good. A depot may write 1 MiB of them a day.
+
+**Test.** `a_restore_keeps_a_note_that_was_made_at_a_depot_which_cannot_send_it_again`.

@@ -7,6 +7,10 @@ All three are gone, and the revoked depot is current. 0.4.0 lost the first two, 
 
 **Cause.** Deferred entries are only in the roots' state.
 
-**Fix to try.** Save them beside `history` before the reply, and have `restore` read them.
+**Fix.** Nothing is deferred. Each is entered at once, goes to the hubs that have been heard, and is [merged](../merging-histories.md) with what the others bring.
+A root that waits also saves `history.interim` before it replies, since its `history` may be missing, or be replaced with a hub's.
 
-**Still open.** It was found too close to the release of 0.5.0 for that fix to be tried safely.
+**Cost.** One more copy of the history on each root's disk, during the wait.
+
+**Tests.** `a_second_restore_keeps_a_revocation_that_was_made_during_the_wait`, `what_was_confirmed_while_a_hub_was_awaited_outlives_a_second_restore`, and on real processes
+`a_second_restore_keeps_a_revocation_that_no_hub_has_heard_of_though_the_root_has_no_history`. The shift's judge no longer excuses notes that were made during the wait.

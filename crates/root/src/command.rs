@@ -9,7 +9,7 @@ use tiertrack_query::{
 use super::state::budget::Grant;
 use super::state::configs::Draft;
 use super::{Acknowledgement, ExcursionId, LeaderClock};
-use tiertrack_protocol::history::{Block, Revocations, as_json};
+use tiertrack_protocol::history::{Block, Head, Revocations, as_json};
 use tiertrack_protocol::inquiry::{Question, Responses};
 use tiertrack_protocol::message::HubToRoot;
 use tiertrack_protocol::pending::{Chosen, PendingAction};
@@ -71,13 +71,21 @@ pub enum Command {
     },
     /// From the leader, when most roots' clocks have called for a step, or the roots had no time. See [`crate::Timekeeper`].
     SetTime(Time),
-    /// From a root's own copy of the catalog's history: the blocks that [`crate::State::lacks`]. With none, it has no more.
+    /// [`Command::HistoryOf`], as release 0.4.0 logged it.
     History(Vec<Block>),
     /// One of the [`Command::founding_parts`].
     FoundingPart {
         number: usize,
         is_last: bool,
         bytes: std::sync::Arc<[u8]>,
+    },
+    /// From a root's file of the catalog's history: the blocks that [`crate::State::lacks`].
+    HistoryOf(Head, Vec<Block>),
+    /// One of so many `roots` has given all that can be taken of its file.
+    HistoryShown {
+        root: String,
+        file: super::Testimony,
+        roots: usize,
     },
 }
 

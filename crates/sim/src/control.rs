@@ -236,12 +236,6 @@ impl ControlRoom {
         }
     }
 
-    /// For a plan in which the history must have no entries but its own.
-    #[cfg(test)]
-    pub fn write_no_notes(&mut self) {
-        self.shift.is_away = true;
-    }
-
     /// An operator runs `tiertrack catalog give-up`.
     #[cfg(test)]
     pub fn give_up(&mut self, at: Instant, hubs: &[Node]) {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use tiertrack_protocol::history::{Head, History, head_of};
+use tiertrack_protocol::history::{Entry, Head, History, head_of};
 use tiertrack_protocol::{Cursor, LogId};
 use tiertrack_query::{Catalog, DepotId, Time, Version};
 use tiertrack_root::State;
@@ -22,8 +22,10 @@ pub struct Histories {
     pub at_hubs: BTreeMap<usize, History>,
     /// The roots' history, when it was last judged.
     judged: Head,
-    /// For each version that any hub has kept, the history that ends with it.
-    kept: BTreeMap<Version, Head>,
+    /// The same, if they awaited no hub then.
+    gathered: Option<Head>,
+    /// For each version that any hub has kept, a history that ends with it, and the entry that made it.
+    kept: BTreeMap<Version, (Head, Vec<u8>)>,
     /// The retired depots that were reporting again, at the last command.
     in_arrears: BTreeSet<DepotId>,
     /// By founding and depot.
@@ -41,9 +43,12 @@ impl Histories {
         }
         saved.clone_from(history);
         // A founding that is given up for an earlier one has had no change.
-        for (version, head) in versions(history).into_iter().filter(|it| it.0 > 0) {
-            let known = self.kept.insert(version, head).filter(|_| !self.may_be_lost);
-            ensure!(known.is_none_or(|known| known == head), "a version names two changes: {version}");
+        for (version, (head, change)) in versions(history).into_iter().filter(|it| it.0 > 0) {
+            let known = self.kept.insert(version, (head, change.clone())).filter(|_| !self.may_be_lost);
+            ensure!(
+                known.is_none_or(|known| known.0.first == head.first && known.1 == change),
+                "a version names two changes: {version}"
+            );
         }
         Ok(())
     }
@@ -67,10 +72,28 @@ impl Histories {
         Ok(())
     }
 
+    /// Roots that await no hub have the last change that any hub has had, and every entry that their hubs have now.
+    fn judge_gathering(&self, state: &State) -> Result<()> {
+        let own = state.history();
+        let differs = |head: Head| head.first == own.head().first && !own.has(head);
+        if let Some((version, (_, change))) = self.kept.last_key_value().filter(|it| differs(it.1.0)) {
+            let has_it = versions(own).get(version).is_some_and(|it| it.1 == *change);
+            ensure!(has_it, "a restore has undone a change that a hub holds: {version}");
+        }
+        let is_working = |hub: usize| state.catalog().hubs.get(hub).is_some_and(|it| !it.retired);
+        for (hub, other) in self.at_hubs.iter().filter(|it| is_working(*it.0) && differs(it.1.head())) {
+            let known = BTreeSet::from_iter(own.changes().flatten().map(deed));
+            let lost = other.changes().flatten().find(|it| !known.contains(&deed(it.clone())));
+            ensure!(lost.is_none(), "a restore has dropped an entry that a hub holds: h{hub} {lost:?}");
+        }
+        Ok(())
+    }
+
     fn judge(&mut self, state: &State) -> Result<()> {
-        let last = self.kept.last_key_value().filter(|_| !self.may_be_lost && state.awaited_hubs().next().is_none());
-        let is_lacking = |head: &Head| head.first == state.history().head().first && !state.history().has(*head);
-        ensure!(!last.is_some_and(|it| is_lacking(it.1)), "a restore has undone a change that a hub holds: {last:?}");
+        let gathered = (!self.may_be_lost && state.awaited_hubs().next().is_none()).then(|| state.history().head());
+        if std::mem::replace(&mut self.gathered, gathered) != gathered && gathered.is_some() {
+            self.judge_gathering(state)?;
+        }
 
         let head = head_of(state.history().whole());
         if std::mem::replace(&mut self.judged, head) == head {
@@ -97,13 +120,23 @@ pub fn lasting(catalog: &Catalog) -> Vec<u8> {
     postcard::to_stdvec(&catalog).expect("a catalog can be serialised")
 }
 
-/// Each version in a history, with the start of that history that made it.
-fn versions(history: &History) -> BTreeMap<Version, Head> {
+/// All of an entry but the version, which depends on its place.
+fn deed(entry: Entry) -> Vec<u8> {
+    postcard::to_stdvec(&Entry { version: 0, ..entry }).expect("an entry can be serialised")
+}
+
+/// Whether two histories have given one version to different changes.
+pub fn conflict(one: &History, other: &History) -> bool {
+    versions(one).into_values().zip(versions(other).into_values()).any(|(one, other)| one.1 != other.1)
+}
+
+/// Each version in a history, with the start of that history that made it, and its last entry.
+fn versions(history: &History) -> BTreeMap<Version, (Head, Vec<u8>)> {
     let ends =
         (1..).zip(history.blocks()).filter(|it| it.1.is_last).map(|(count, _)| head_of(&history.blocks()[..count]));
     let mut all = BTreeMap::new();
     for (entry, head) in history.entries().zip(ends) {
-        entry.into_iter().for_each(|entry| _ = all.entry(entry.version).or_insert(head));
+        entry.into_iter().for_each(|entry| _ = all.entry(entry.version).or_insert_with(|| (head, deed(entry))));
     }
     all
 }

@@ -246,13 +246,13 @@ impl Rewinds {
         self.run_for(millis)
     }
 
-    /// Whether a backup has an entry that reached no hub, and hubs have been given another in its place. Only an operator can choose
-    /// between those, and these worlds have none unless they say so.
+    /// Whether a backup has a change of the catalog that reached no hub, and hubs have been given another with its version. Only an
+    /// operator can choose between those, and these worlds have none unless they say so.
     fn has_parted_from_a_hub(&self, backup: &[u8]) -> Result<bool> {
         let (state, histories) = (State::restore(backup)?, &self.world.histories);
         let (own, mut kept) =
             (state.history(), histories.at_hubs.values().filter(|it| it.head().first == self.founding));
-        Ok(!histories.may_be_lost && kept.any(|other| !own.has(other.head()) && !other.has(own.head())))
+        Ok(!histories.may_be_lost && kept.any(|other| crate::histories::conflict(own, other)))
     }
 
     fn is_first_founding(&self) -> bool {
@@ -295,7 +295,7 @@ impl Rewinds {
         EPOCH + self.world.now
     }
 
-    fn restore(&mut self, snapshot: Vec<u8>, is_backup: bool) -> Result<()> {
+    pub fn restore(&mut self, snapshot: Vec<u8>, is_backup: bool) -> Result<()> {
         let mut roots = (0..self.world.plan.roots).map(Node::Root);
         roots.clone().for_each(|root| self.world.stop(root, Host::Dead));
         self.world.control.restore(&snapshot, is_backup.then(|| self.rng.u64(1..)))?;

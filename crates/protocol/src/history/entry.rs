@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
     Catalog, Coverage, DepotId, FleetDiff, FleetEdit, HubId, Millis, Problems, QueryText, RuleId, RuleText, SensorNo,
@@ -11,6 +12,8 @@ use tiertrack_query::{
 };
 
 use crate::maintenance::Maintenance;
+use crate::notes::DepotNote;
+use crate::signing::Hash;
 use crate::{CoveredRelease, Token, TokenHash};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,6 +110,11 @@ pub enum Act {
         node: KeyHolder,
         serial_tag: u16,
     },
+    /// A note that was made at a depot, which may not be there to send it again.
+    DepotNote {
+        depot: DepotId,
+        note: Box<DepotNote>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,7 +163,31 @@ impl Revocations {
 impl Act {
     /// Whether nothing that hubs and depots are told rests on it.
     pub fn can_wait(&self) -> bool {
-        matches!(self, Act::Acknowledged { .. } | Act::FleetShown { .. })
+        matches!(self, Act::Acknowledged { .. } | Act::DepotNote { .. } | Act::FleetShown { .. })
+    }
+
+    /// Whether it makes a new version of the catalog.
+    pub fn changes_catalog(&self) -> bool {
+        use Act::{Begin, DeleteQuery, DeleteRule, Fleet, PutQuery, PutRule};
+        matches!(self, Begin(_) | Fleet(_) | PutQuery { .. } | DeleteQuery { .. } | PutRule { .. } | DeleteRule { .. })
+    }
+
+    /// Whether one history cannot have both, if each was made in ignorance of the other.
+    pub fn conflicts_with(&self, other: &Act) -> bool {
+        match (self, other) {
+            (
+                Act::CreateToken { name, .. },
+                Act::CreateToken { name: same, .. } | Act::RevokeToken { name: same, .. },
+            )
+            | (Act::RevokeToken { name, .. }, Act::CreateToken { name: same, .. }) => name == same,
+            _ => self.changes_catalog() && other.changes_catalog(),
+        }
+    }
+
+    /// Whether it can do no harm in a history that lacks the changes before it.
+    pub fn stands_alone(&self) -> bool {
+        matches!(self, Act::Maintenance(_) | Act::Acknowledged { .. } | Act::DepotNote { .. })
+            || !self.changes_catalog() && self.revocations() != Revocations::default()
     }
 
     pub fn revocations(&self) -> Revocations {
@@ -172,6 +204,12 @@ impl Act {
 }
 
 impl Entry {
+    /// The same in every history that has it, at whichever place.
+    pub fn identity(&self) -> Hash {
+        let plain = postcard::to_stdvec(&(self.time, &self.who, self.branch, &self.act)).expect("it can be serialised");
+        digest(&SHA256, &plain).as_ref().try_into().expect("it has 32 bytes")
+    }
+
     /// Makes its change of fleet, query or rule, if it has one. Returns what it did to the fleet.
     pub fn apply_to(&self, catalog: &mut Catalog) -> Result<Option<FleetDiff>, Problems> {
         let (version, mut diff) = (catalog.version, None);

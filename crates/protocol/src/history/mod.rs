@@ -39,13 +39,14 @@ impl Block {
         context.finish().as_ref().try_into().expect("it has 32 bytes")
     }
 
-    fn tag(&self) -> u64 {
+    /// A part of its hash.
+    pub fn tag(&self) -> u64 {
         u64::from_le_bytes(*self.hash().first_chunk().expect("it has 32 bytes"))
     }
 }
 
 /// Names a history by its length, and by parts of its first and last hashes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Head {
     pub blocks: usize,
     pub first: u64,
@@ -75,6 +76,12 @@ impl History {
         let is_next = block.previous == self.last_hash();
         self.0.extend(is_next.then_some(block));
         is_next
+    }
+
+    /// How many of its blocks another one follows, if it follows any start of it.
+    pub fn place_for(&self, block: &Block) -> Option<usize> {
+        let at_end = (block.previous == self.last_hash()).then_some(self.0.len());
+        at_end.or_else(|| self.0.iter().rposition(|own| own.previous == block.previous))
     }
 
     pub fn truncate(&mut self, blocks: usize) {

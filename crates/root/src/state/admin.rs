@@ -61,6 +61,9 @@ impl State {
     /// Makes a change that other roots made first.
     pub(super) fn replay(&mut self, entry: Entry) {
         match entry.act {
+            // A fork may bring it after the change that brought its depot back.
+            Act::LetGo { depot, .. } if self.catalog.depots[depot as usize].retired_at.is_none() => return,
+            Act::DepotNote { depot, note } => return self.recall_depot_note(depot, *note),
             Act::LetGo { depot, covered_to } => return self.owe(depot, covered_to, entry.time),
             Act::Maintenance(change) => return drop(self.change_maintenance(entry.who, entry.time, change)),
             Act::Released { depot, release } => return self.recall_release(depot, release),
@@ -74,7 +77,7 @@ impl State {
             Act::Settled { depot, what, is_written_off } => {
                 return self.settle(depot, is_written_off, AuditEntry { time: entry.time, who: entry.who, what });
             }
-            Act::NewKey { node, serial_tag } => return self.recall_key(node, serial_tag),
+            Act::NewKey { node, serial_tag } => return self.recall_key(node, serial_tag, entry.time),
             Act::FleetShown { depot, fleet, at } => {
                 self.note_date(depot, at, entry.time);
                 return self.note_fleet_shown(depot, fleet, at);
@@ -178,7 +181,7 @@ impl State {
         self.recall_joins(&revocations.joins);
         let (serials, tokens) = (&revocations.certificates - self.access.revoked(), self.access.revoke(revocations));
         let what = match act {
-            Act::Begin(_) | Act::LetGo { .. } | Act::Released { .. } | Act::NewKey { .. } => {
+            Act::Begin(_) | Act::DepotNote { .. } | Act::LetGo { .. } | Act::Released { .. } | Act::NewKey { .. } => {
                 unreachable!("nobody asks for it")
             }
             Act::Maintenance(_) | Act::Acknowledged { .. } | Act::Settled { .. } | Act::FleetShown { .. } => {

@@ -179,6 +179,7 @@ impl State {
     /// counted readings on that word.
     pub fn end_release_0_4(&mut self) {
         self.is_as_release_0_4 = false;
+        self.record_deferred();
         self.follow_access();
         for id in self.catalog.depot_ids() {
             let closed = self.departures(id).filter(|left| left.closed.is_some()).map(|left| left.version).max();

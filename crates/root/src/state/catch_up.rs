@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::AuditEntry;
-use tiertrack_protocol::notes::GivenNote;
+use tiertrack_protocol::notes::{DepotNote, GivenNote};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_query::{DepotId, Time};
 
@@ -49,6 +49,9 @@ pub(super) struct CatchUp {
     pub acknowledgements: RecalledNotes,
     #[serde(default)]
     pub audited_notes: RecalledNotes,
+    /// Those from the history that were made at each depot.
+    #[serde(default)]
+    pub depot_notes: BTreeMap<DepotId, Vec<DepotNote>>,
     /// While a folder is being replayed, the depots whose reports have been left out.
     #[serde(skip)]
     pub left_out: BTreeSet<DepotId>,
@@ -59,8 +62,8 @@ pub(super) struct CatchUp {
 impl CatchUp {
     /// Notes go on waiting for their excursions, and last reports for their neighbours.
     pub fn end(&mut self) {
-        let CatchUp { acknowledgements, audited_notes, last_reports, .. } = std::mem::take(self);
-        *self = CatchUp { acknowledgements, audited_notes, last_reports, ..CatchUp::default() };
+        let CatchUp { acknowledgements, audited_notes, depot_notes, last_reports, .. } = std::mem::take(self);
+        *self = CatchUp { acknowledgements, audited_notes, depot_notes, last_reports, ..CatchUp::default() };
     }
 
     /// Call for depots that earlier roots may have covered further.

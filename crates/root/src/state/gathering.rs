@@ -19,6 +19,8 @@ use tiertrack_protocol::timing::HISTORY_RETRY;
 use tiertrack_query::{HubId, Problems, Time};
 
 use super::State;
+use super::forks::Taking;
+use super::witnesses::Witnesses;
 use crate::Outcome;
 use crate::command::Mail;
 
@@ -41,9 +43,9 @@ pub(super) struct Gathering {
     /// The hubs that have named a depot which the catalog did not have as working then.
     #[serde(default)]
     pub put_off: BTreeSet<HubId>,
-    /// The root that was restored, until a hub or another root has shown its history. It may have been down during a revocation.
+    /// From a restore, until the history is known to be whole.
     #[serde(default)]
-    pub sole_witness: Option<String>,
+    pub witnesses: Option<Witnesses>,
     /// The start of the history that these roots began, before they found an earlier one.
     pub abandoned: Option<u64>,
 }
@@ -54,13 +56,13 @@ enum Standing {
     Unheard,
     /// It has blocks that the roots lack.
     Ahead,
-    /// It has, and they cannot take them. It keeps them until it is given up on.
+    /// It has, and they conflict with the roots' own or cannot be trusted. It keeps them until it is given up on.
     Parted,
 }
 
 impl Gathering {
     pub fn after_restore() -> Gathering {
-        Gathering { bars_changes: true, ..Gathering::default() }
+        Gathering { bars_changes: true, witnesses: Some(Witnesses::default()), ..Gathering::default() }
     }
 
     /// Whether a depot need not wait to hear what this hub holds of its log. An upgrade casts no doubt on one that is not known to lack any.
@@ -81,7 +83,9 @@ impl State {
         let Gathering { bars_changes, settled, heads, .. } = &self.gathering;
         let hubs =
             (0..).zip(&self.catalog.hubs).filter(|(id, hub)| *bars_changes && !hub.retired && !settled.contains(id));
-        let hubs = hubs.filter(|&(id, _)| self.is_as_release_0_4 || !self.is_hub_shut_out(id));
+        // One that is revoked may have a new key, which only a whole history would show.
+        let hubs =
+            hubs.filter(|&(id, _)| self.is_as_release_0_4 || self.wants_witnesses() || !self.is_hub_shut_out(id));
         hubs.map(|(id, hub)| (&*hub.name, heads.get(&id).is_some_and(|it| it.1 == Standing::Parted)))
     }
 
@@ -101,21 +105,12 @@ impl State {
 
     /// Call after [`State::branch`] for the last state of roots that were stopped to be upgraded. It lacks no change.
     pub fn note_upgrade(&mut self) {
-        self.gathering.is_upgrade = true;
-    }
-
-    /// Call after [`State::branch`], with the root whose history has been taken for all that was revoked.
-    pub fn rely_on(&mut self, root: &str) {
-        self.gathering.sole_witness = Some(root.to_owned());
-    }
-
-    pub fn sole_witness(&self) -> Option<&str> {
-        self.gathering.sole_witness.as_deref()
+        (self.gathering.is_upgrade, self.gathering.witnesses) = (true, None);
     }
 
     fn end_gathering(&mut self) {
         let has_waited = self.is_gathering();
-        (self.gathering.bars_changes, self.gathering.sole_witness) = (false, None);
+        (self.gathering.bars_changes, self.gathering.witnesses) = (false, None);
         self.record_deferred();
         if has_waited {
             self.registry.moves.note_link(self.catalog.fleet_version);
@@ -141,23 +136,33 @@ impl State {
     /// Their signatures have been checked, but not whether the signers are revoked.
     pub(super) fn hear_history(&mut self, hub: HubId, blocks: Vec<Block>) {
         let Some(&(head, Standing::Ahead)) = self.gathering.heads.get(&hub) else { return };
-        let asked = self.gathering.asked.take_if(|asked| asked.0 == hub);
+        let asked = self.gathering.asked.filter(|asked| asked.0 == hub);
         // Another copy may have got there first.
         let is_awaited = asked.is_some_and(|asked| Some(asked.1) == self.wanted_of(hub, head));
-        let mut has_taken = false;
-        for block in blocks {
-            if block.signature.as_ref().is_none_or(|signature| self.is_revoked(signature.serial)) {
-                break;
-            }
-            if !self.gathering.settled.contains(&hub) && self.is_of_another_founding(&block) {
-                self.gathering.bars_changes = true;
-            }
-            has_taken |= self.take_block(block);
+        let trusted =
+            |state: &State, block: &Block| block.signature.as_ref().is_some_and(|it| !state.is_revoked(it.serial));
+        let is_foreign = |block| trusted(self, block) && self.is_of_another_founding(block);
+        if !self.gathering.settled.contains(&hub) && blocks.iter().any(is_foreign) {
+            self.gathering.bars_changes = true;
         }
-        if has_taken && self.is_gathering() {
+        let before = self.history().head();
+        // It is no news that such a hub has more, so it casts no doubt on those that have been heard.
+        let settled = self.gathering.given_up.contains(&hub).then(|| self.gathering.settled.clone());
+        let taking = self.take_blocks((Some(hub), head), blocks, trusted);
+        if let Some(settled) =
+            settled.filter(|_| self.history().head().first == before.first && !self.is_as_release_0_4)
+        {
+            self.gathering.settled = settled;
+        }
+        if taking == Taking::PassedOver && is_awaited && self.wanted_of(hub, head).is_some() && !self.is_as_release_0_4
+        {
+            return;
+        }
+        self.gathering.asked.take_if(|asked| asked.0 == hub);
+        if self.history().head() != before && self.is_gathering() && self.wanted_of(hub, head).is_some() {
             // One that had been given up on is back, and may have yet more.
             self.gathering.settled.remove(&hub);
-        } else if is_awaited && !has_taken {
+        } else if is_awaited && taking != Taking::Used {
             self.part_from(hub);
         }
         self.gather();
@@ -170,17 +175,16 @@ impl State {
     /// The first block of another founding is wanted even if it cannot be taken, since it proves that there was one.
     fn wanted_of(&self, hub: HubId, head: Head) -> Option<usize> {
         let is_news = !self.gathering.bars_changes && !self.gathering.settled.contains(&hub);
-        self.lacks(head).or((is_news && head.first != self.history().head().first).then_some(0))
+        self.lacks_of((Some(hub), head)).or((is_news && head.first != self.history().head().first).then_some(0))
     }
 
     /// Call at each tick, and when a hub or the history has moved on.
     pub(super) fn gather(&mut self) {
         for (hub, (head, standing)) in self.gathering.heads.clone() {
+            let shared = self.shares(head);
             match standing {
                 _ if self.hubs[hub as usize].active_link().is_none() => drop(self.gathering.heads.remove(&hub)),
-                Standing::Ahead | Standing::Parted if self.history().has(head) => {
-                    self.supply(hub, head.blocks.min(self.history().whole().len()));
-                }
+                Standing::Ahead | Standing::Parted if shared.is_some() => self.supply(hub, shared.unwrap_or(0)),
                 Standing::Ahead if self.gathering.abandoned == Some(head.first) => self.supply(hub, 0),
                 Standing::Ahead if self.wanted_of(hub, head).is_none() => self.part_from(hub),
                 _ => {}
@@ -229,7 +233,7 @@ impl State {
     }
 
     fn let_go(&mut self, hub: HubId, kept: Option<usize>) {
-        self.gathering.sole_witness.take_if(|_| kept != Some(0));
+        self.gathering.witnesses.iter_mut().filter(|_| kept != Some(0)).for_each(Witnesses::hear_hub);
         self.gathering.asked.take_if(|asked| asked.0 == hub);
         self.applied.mail.extend(self.hubs[hub as usize].active_link().map(|link| (link, Mail::History(kept))));
     }

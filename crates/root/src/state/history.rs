@@ -5,17 +5,20 @@ use tiertrack_protocol::history::{Act, Block, Entry, Hash, Head, History, head_o
 use tiertrack_query::{DepotId, Time};
 
 use super::State;
+use super::forks::Forks;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct HistoryRecord {
     pub own: History,
-    /// Revocations, notes and the like that were made while the history might still grow from elsewhere. They are entered once it cannot.
+    /// What release 0.4.0 made while its history might still grow from elsewhere, and has yet to enter.
     deferred: Vec<Entry>,
     /// While nothing has been changed since a founding: as much as has come of the first entry of an earlier one.
     pub earlier: Option<History>,
     /// How many of its last blocks no config rests on.
     #[serde(default)]
     unhurried: usize,
+    #[serde(default)]
+    pub forks: Forks,
 }
 
 impl State {
@@ -34,10 +37,13 @@ impl State {
 
     /// Call once its change has been made.
     pub(super) fn record(&mut self, entry: Entry) {
-        if self.gathering.bars_changes {
+        if self.gathering.bars_changes && self.is_as_release_0_4 {
             return self.history.deferred.push(entry);
         }
-        self.history.earlier = None;
+        // Depots send their notes to any new roots, unasked.
+        if !self.gathering.bars_changes && !matches!(entry.act, Act::DepotNote { .. }) {
+            self.history.earlier = None;
+        }
         let (urgent, can_wait) = (self.urgent_blocks(), entry.act.can_wait());
         self.history.own.append(&Entry { version: self.catalog.version, ..entry });
         self.history.unhurried = if can_wait { self.history().whole().len() - urgent } else { 0 };
@@ -61,27 +67,23 @@ impl State {
         self.catch_up.expect(first as DepotId..self.depots.len() as DepotId);
     }
 
-    pub(super) fn deferred(&self) -> impl Iterator<Item = &Act> {
-        self.history.deferred.iter().map(|entry| &entry.act)
-    }
-
     pub(super) fn record_deferred(&mut self) {
         std::mem::take(&mut self.history.deferred).into_iter().for_each(|entry| self.record(entry));
     }
 
-    /// How many blocks of another history come before those that these roots could take. `None` if they have it all, or it has parted
-    /// from theirs.
-    pub fn lacks(&self, other: Head) -> Option<usize> {
-        let known =
-            if other.first == self.history().head().first { self.history() } else { self.history.earlier.as_ref()? };
-        Some(known.blocks().len())
-            .filter(|&count| count < other.blocks && (count == 0 || known.head().first == other.first))
+    /// Takes blocks from a root's file. Release 0.4.0 did not name that.
+    pub(super) fn take_own_history(&mut self, file: Option<Head>, blocks: Vec<Block>) {
+        self.take_blocks((None, file.unwrap_or_default()), blocks, |_, _| true);
+        self.gather();
     }
 
-    pub(super) fn take_own_history(&mut self, blocks: Vec<Block>) {
-        self.gathering.sole_witness.take_if(|_| blocks.is_empty());
-        blocks.into_iter().for_each(|block| _ = self.take_block(block));
-        self.gather();
+    /// Makes a change that another history has at another place.
+    pub(super) fn enter_again(&mut self, entry: Entry) {
+        let version = if entry.act.changes_catalog() { entry.version } else { self.catalog.version };
+        let entry = Entry { version, ..entry };
+        self.history.own.append(&entry);
+        self.history.unhurried = 0;
+        self.replay(entry);
     }
 
     /// Returns whether it was the next.

@@ -5,7 +5,7 @@
 //! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `departures`, `held`, `ownership`, `loss_history`, `ledger`, `rows` |
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `grants`, `review_queue`, `budget`, `meter` |
 //! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
-//! | The catalog's history, and how restored roots get it back | `founding`, `history`, `gathering`, `arrears`, `releases` |
+//! | The catalog's history, and how restored roots get it back | `founding`, `history`, `gathering`, `forks`, `witnesses`, `arrears`, `releases` |
 //! | That no restore or upgrade moves coverage back | `catch_up` |
 //! | Whether an operator's change is safe to make | `vetting` |
 //! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
@@ -44,6 +44,7 @@ mod estimate;
 mod excursion_ids;
 pub(super) mod excursions;
 mod fair_shares;
+mod forks;
 mod founding;
 mod gathering;
 mod grants;
@@ -81,6 +82,7 @@ pub(super) mod timeline;
 mod unsigned;
 mod vetting;
 mod warrants;
+pub(super) mod witnesses;
 mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -251,7 +253,9 @@ impl State {
             }
             Command::Link { root, clock, event } => self.hear(root, clock, event),
             Command::SetTime(time) => self.set_time(time, None),
-            Command::History(blocks) => self.take_own_history(blocks),
+            Command::History(blocks) => self.take_own_history(None, blocks),
+            Command::HistoryOf(file, blocks) => self.take_own_history(Some(file), blocks),
+            Command::HistoryShown { root, file, roots } => self.hear_witness(root, file, roots),
             Command::RootLost(root) => self.lose_root(root),
             Command::Vetted { token, tried_on, command } => match self.objection(&token, tried_on) {
                 Some(outcome) => self.applied.outcome = outcome,

@@ -38,9 +38,9 @@ pub(super) struct Registry {
     /// The joins that a restore took out of `joined`. They go by name, since it may have taken their depots too.
     recalled_joins: BTreeSet<(String, u64)>,
     pub moves: super::moves::Moves,
-    /// Whose each new key in the history is.
+    /// Whose each new key in the history is, when it was first heard, and its tag.
     #[serde(default)]
-    new_keys: Vec<KeyHolder>,
+    new_keys: Vec<(KeyHolder, Time, u16)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,17 +97,25 @@ impl State {
 
     /// Whether every certificate that a depot is known to have has been revoked.
     pub(super) fn is_shut_out(&self, depot: DepotId) -> bool {
-        let last_seen = self.depot_facts(depot).map(|it| self.has_revoked_key(it));
+        // A backup has no facts of a depot that joined after it.
+        let last_seen = self.depot_facts(depot).map(|it| it.serial_tag);
+        let last_seen = last_seen.or_else(|| self.newest_key(KeyHolder::Depot(depot)).map(|it| it.1));
+        let last_seen = last_seen.map(|it| self.is_revoked_key(it));
         let last_joined = self.joined(depot).last().map(|&serial| self.is_revoked(serial));
         last_seen.into_iter().chain(last_joined).reduce(|one, other| one && other) == Some(true)
     }
 
     pub(super) fn is_hub_shut_out(&self, hub: HubId) -> bool {
-        !self.hubs[hub as usize].has_links() && self.hub_facts(hub).is_some_and(|it| self.has_revoked_key(it))
+        !self.hubs[hub as usize].has_links() && self.hub_facts(hub).is_some_and(|it| self.is_revoked_key(it.serial_tag))
     }
 
-    fn has_revoked_key(&self, node: &NodeFacts) -> bool {
-        self.revoked().any(|serial| serial as u16 == node.serial_tag)
+    fn is_revoked_key(&self, serial_tag: u16) -> bool {
+        self.revoked().any(|serial| serial as u16 == serial_tag)
+    }
+
+    /// Of those in the history, with when it was first heard.
+    fn newest_key(&self, node: KeyHolder) -> Option<(Time, u16)> {
+        self.registry.new_keys.iter().filter(|it| it.0 == node).map(|it| (it.1, it.2)).max_by_key(|it| it.0)
     }
 
     pub(super) fn joins(&self) -> BTreeSet<(String, u64)> {
@@ -213,19 +221,20 @@ impl State {
 
     fn enter_key_if_new(&mut self, node: KeyHolder, facts: &NodeFacts) {
         let serial_tag = facts.serial_tag;
-        if self.facts_mut(node).is_none_or(|known| known.serial_tag == serial_tag) || self.has_revoked_key(facts) {
+        if self.facts_mut(node).is_none_or(|known| known.serial_tag == serial_tag) || self.is_revoked_key(serial_tag) {
             return;
         }
-        if self.registry.new_keys.iter().filter(|&&it| it == node).count() < self.revoked().count() + SPARE_KEYS {
-            self.registry.new_keys.push(node);
-            self.record_new(String::new(), self.ticked_at.unwrap_or(0), Act::NewKey { node, serial_tag });
+        if self.registry.new_keys.iter().filter(|it| it.0 == node).count() < self.revoked().count() + SPARE_KEYS {
+            let time = self.ticked_at.max(self.newest_key(node).map(|it| it.0)).unwrap_or(0);
+            self.registry.new_keys.push((node, time, serial_tag));
+            self.record_new(String::new(), time, Act::NewKey { node, serial_tag });
         }
     }
 
     /// Takes a key from the history, unless a newer one has been heard since the restore.
-    pub(super) fn recall_key(&mut self, node: KeyHolder, serial_tag: u16) {
-        self.registry.new_keys.push(node);
-        let has_newer = self.deferred().any(|act| matches!(act, Act::NewKey { node: other, .. } if *other == node));
+    pub(super) fn recall_key(&mut self, node: KeyHolder, serial_tag: u16, time: Time) {
+        let has_newer = self.newest_key(node).is_some_and(|it| it.0 > time);
+        self.registry.new_keys.push((node, time, serial_tag));
         if let Some(facts) = self.facts_mut(node).filter(|_| !has_newer) {
             facts.serial_tag = serial_tag;
         }

@@ -67,6 +67,10 @@ impl State {
 
     /// Holds a depot to a release that its cursor lacks. A hub that lacked it may have welcomed the depot already, and has to do so again.
     pub(super) fn recall_release(&mut self, depot: DepotId, release: CoveredRelease) {
+        // A fork may bring it after a later one.
+        if self.depots[depot as usize].release.as_ref().is_some_and(|known| known.version > release.version) {
+            return;
+        }
         self.depots[depot as usize].release = Some(release.into());
         if self.forgotten_release(depot).is_some() {
             self.depots[depot as usize].ownership.forget_places();

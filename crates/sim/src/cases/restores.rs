@@ -14,17 +14,7 @@ fn relabel(kind: usize) -> Step {
 }
 
 fn play(steps: &[Step]) -> Rewinds {
-    play_in(Rewinds::new(0, false).unwrap(), steps)
-}
-
-/// A note would take the place in the history of an entry that these steps bring back.
-fn play_without_notes(steps: &[Step]) -> Rewinds {
     let mut rewinds = Rewinds::new(0, false).unwrap();
-    rewinds.world.control.write_no_notes();
-    play_in(rewinds, steps)
-}
-
-fn play_in(mut rewinds: Rewinds, steps: &[Step]) -> Rewinds {
     steps.iter().for_each(|&step| rewinds.after(step, 25_000).unwrap());
     rewinds
 }
@@ -40,8 +30,7 @@ fn readings_of_sensors_that_a_restore_forgot_count_under_their_own_labels() {
 fn a_backup_brings_back_a_change_that_no_hub_had_and_that_an_older_backup_lost() {
     let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
     let change = RelabelDepot { depot: 0, region: 2 };
-    let mut rewinds =
-        play_without_notes(&[first, second, change, Backup, Restore(1), Fault(Action::Heal), Fault(Action::Heal)]);
+    let mut rewinds = play(&[first, second, change, Backup, Restore(1), Fault(Action::Heal), Fault(Action::Heal)]);
     assert_eq!(rewinds.world.control.state.catalog().fleet_version, 0);
     rewinds.after(Restore(0), 25_000).unwrap();
     rewinds.come_to_rest().unwrap();
@@ -200,6 +189,49 @@ fn give_up(rewinds: &mut Rewinds) {
     rewinds.run_for(1000).unwrap();
 }
 
+fn administer(Rewinds { world, .. }: &mut Rewinds, change: Change) {
+    let time = world.control.time(world.now);
+    world.control.administer(world.now, Command::Admin { who: "operator".into(), time, change }, None);
+}
+
+/// The shift writes notes all the while. The second restore hears first from the hub that alone had the relabel.
+#[test]
+fn notes_and_revocations_do_not_displace_the_changes_of_a_hub_that_was_given_up() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    let back = HUBS.map(|node| Fault(Action::Start { node }));
+    for steps in [&[back[0]][..], &[second, back[0]], &[second, Restore(0), back[0], back[1]]] {
+        let mut rewinds = play(&[Backup, Backup, second, relabel(1), first, Restore(0), back[1]]);
+        administer(&mut rewinds, Change::RevokeCertificate { serial: 77 });
+        give_up(&mut rewinds);
+        rewinds.run_for(25_000).unwrap();
+        steps.iter().for_each(|&step| rewinds.after(step, 40_000).unwrap());
+        let state = &rewinds.world.control.state;
+        assert_eq!((state.catalog().fleet_version, state.is_revoked(77), held(&rewinds)), (1, true, vec![]));
+        assert!(!state.is_catching_up());
+        rewinds.world.histories.may_be_lost = false;
+        rewinds.world.run_for(1000).unwrap();
+    }
+}
+
+#[test]
+fn what_was_confirmed_while_a_hub_was_awaited_outlives_a_second_restore() {
+    let mut rewinds = play(&[Backup, Fault(Action::Kill { node: HUBS[0] })]);
+    let backup = rewinds.world.control.state.snapshot();
+    rewinds.after(Restore(0), 25_000).unwrap();
+    administer(&mut rewinds, Change::RevokeCertificate { serial: 77 });
+    rewinds.run_for(10_000).and_then(|()| rewinds.restore(backup, true)).unwrap();
+    rewinds.come_to_rest().unwrap();
+    assert!(rewinds.world.control.state.is_revoked(77));
+}
+
+/// Each restores a backup whose last entry reached no hub.
+#[test]
+fn seeds_whose_backups_have_parted_from_the_hubs_come_to_rest() {
+    for seed in [825_956, 831_105] {
+        run_seed(seed, false).expect("it has such a world").unwrap();
+    }
+}
+
 #[test]
 fn changes_and_reports_wait_for_the_last_hub() {
     let mut rewinds = play(&[Backup, relabel(1), Fault(Action::Kill { node: HUBS[1] }), Restore(0)]);
@@ -250,10 +282,12 @@ fn a_depot_whose_sensors_a_lost_change_left_alone_carries_on() {
 fn a_hub_keeps_a_history_that_has_parted_from_the_roots_until_it_is_given_up_on() {
     let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
     let back = HUBS.map(|node| Fault(Action::Start { node }));
-    let mut rewinds = play_without_notes(&[Backup, first, Step::ToggleColumn, second, Restore(0)]);
+    let mut rewinds = play(&[Backup, first, Step::ToggleColumn, second, Restore(0)]);
     give_up(&mut rewinds);
     [back[0], relabel(1), first].into_iter().for_each(|step| rewinds.after(step, 40_000).unwrap());
-    let true_one = rewinds.world.control.state.history().head();
+    let kept = &rewinds.world.histories.at_hubs;
+    let true_one = kept[&0].head();
+    assert!(rewinds.world.control.state.history().has(true_one) && crate::histories::conflict(&kept[&0], &kept[&1]));
     [Restore(0), back[1], back[0]].into_iter().for_each(|step| rewinds.after(step, 40_000).unwrap());
     assert_eq!((awaited(&rewinds), held(&rewinds)), (vec![("h0", true)], vec![]));
     assert_eq!(rewinds.world.histories.at_hubs[&0].head(), true_one);
@@ -272,8 +306,7 @@ fn a_backup_that_has_parted_from_every_hub_names_them_and_counts_again_once_they
     [Restore(1), Fault(Action::Heal), Fault(Action::Heal)]
         .into_iter()
         .for_each(|it| rewinds.after(it, 25_000).unwrap());
-    let (world, change) = (&mut rewinds.world, Change::RevokeCertificate { serial: 77 });
-    world.control.administer(world.now, Command::Admin { who: "operator".into(), time: 0, change }, None);
+    administer(&mut rewinds, Change::DeleteQuery { name: "top".into() });
     [Fault(Action::Heal), Restore(0)].into_iter().for_each(|step| rewinds.after(step, 25_000).unwrap());
     assert_eq!(awaited(&rewinds), [("h0", true), ("h1", true)]);
     give_up(&mut rewinds);

@@ -2,7 +2,7 @@
 
 use tiertrack_root::{Change, Command, ExcursionId};
 
-use super::fixtures::{COLD, CUT, MEND, START, WIPE, now, play, read};
+use super::fixtures::{COLD, CUT, DEPOT, MEND, START, WIPE, now, play, read};
 use super::on_site::{staffed, warm_up, write};
 use crate::action::Action::{self, BackupRoots, RestoreRoots};
 use crate::world::World;
@@ -40,6 +40,24 @@ fn a_note_outlasts_a_restore(is_backup_older: bool) {
 #[test]
 fn a_restore_keeps_a_note_that_was_made_at_the_roots_since_the_backup() {
     a_note_outlasts_a_restore(true);
+}
+
+#[test]
+fn a_restore_keeps_a_note_that_was_made_at_a_depot_which_cannot_send_it_again() {
+    for (fault, then) in [(WIPE, START), (Action::Retire { node: DEPOT }, MEND), (MEND, MEND)] {
+        let (mut world, _) = with_an_excursion();
+        read(&mut world, 0, COLD, 10_000);
+        play(&mut world, &[(BackupRoots, 0)]);
+        write(&mut world, WORDS);
+        play(&mut world, &[(MEND, 30_000), (fault, 0), (then, 60_000)]);
+        for _ in 0..2 {
+            play(&mut world, &[(RestoreRoots, 60_000)]);
+            assert!(is_listed(&world), "the note is gone: {fault:?}");
+            let state = &world.control.state;
+            let entries = state.history().entries().filter(|it| format!("{it:?}").contains(WORDS));
+            assert_eq!((entries.count(), state.audit().filter(|it| it.what.contains(WORDS)).count()), (1, 1));
+        }
+    }
 }
 
 fn a_note_outlasts_its_depots_disk(link: Action) {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use tiertrack_protocol::history::Head;
+use tiertrack_protocol::history::Act;
 use tiertrack_query::Time;
 use tiertrack_root::{Acknowledgement, Change, Command, Excursion, ExcursionId, Outcome, State};
 
@@ -20,30 +20,22 @@ const NEWEST: usize = 6;
 
 pub struct Shift {
     rng: Rng,
-    pub is_away: bool,
     /// What each excursion must list.
     notes: BTreeMap<ExcursionId, Vec<Acknowledgement>>,
-    /// Every note, with the history just after it, unless the roots were still gathering that.
-    written: Vec<(ExcursionId, Acknowledgement, Option<Head>)>,
+    written: Vec<(ExcursionId, Acknowledgement)>,
     /// Those that the last backup to be restored did not list.
-    undone: Vec<(ExcursionId, Acknowledgement, Option<Head>)>,
+    undone: Vec<(ExcursionId, Acknowledgement)>,
 }
 
 impl Shift {
     pub fn new(seed: u64) -> Shift {
-        Shift {
-            rng: Rng::with_seed(seed ^ 0x5_41f7),
-            is_away: false,
-            notes: BTreeMap::new(),
-            written: Vec::new(),
-            undone: Vec::new(),
-        }
+        Shift { rng: Rng::with_seed(seed ^ 0x5_41f7), notes: BTreeMap::new(), written: Vec::new(), undone: Vec::new() }
     }
 
     /// Now and then writes a note through `commit`, and checks every list. There are few people and few words, so that
     /// many are requests which have been made before.
     pub fn work(&mut self, state: &mut State, commit: impl FnOnce(&mut State, Command) -> Outcome) -> Result<()> {
-        if self.is_away || self.rng.u32(0..ODDS) > 0 {
+        if self.rng.u32(0..ODDS) > 0 {
             return Ok(());
         }
         let newest = Vec::from_iter(state.excursions().newest_first(None, false).take(NEWEST).map(|it| it.0));
@@ -65,8 +57,8 @@ impl Shift {
         }
         let change = Change::Acknowledge { ids, note: note.into(), seen_at: None };
         let outcome = commit(state, Command::Admin { who: by.into(), time, change });
-        let head = (!state.is_gathering()).then(|| state.history().head());
-        self.written.extend(new.into_iter().map(|(id, note)| (id, note, head)));
+        ensure!(new.iter().all(|(id, note)| is_entered(state, *id, note)), "a note is not in the history: {new:?}");
+        self.written.extend(new);
         let kept = self.notes[&first].iter().find(|it| is_same(it)).cloned().map(Outcome::Acknowledged);
         ensure!(Some(&outcome) == kept.as_ref(), "a note has the wrong reply: {outcome:?}");
         self.check(state)
@@ -76,11 +68,11 @@ impl Shift {
         let (listed, record) = (listed(state), state.excursions());
         let is_same = self.without_undone(&listed).eq(self.without_undone(&self.notes));
         ensure!(is_same, "the notes are not those that were written: {listed:?}, not {:?}", self.notes);
-        for (id, note, head) in &self.undone {
+        for (id, note) in &self.undone {
             let times = listed.get(id).into_iter().flatten().filter(|it| it.repeats(note)).count();
-            let is_due = head.is_some_and(|head| state.history().has(head)) && record.get(*id).is_some();
+            let is_due = || record.get(*id).is_some() && is_entered(state, *id, note);
             ensure!(
-                times == 1 || times == 0 && !is_due,
+                times == 1 || times == 0 && !is_due(),
                 "a note has not outlived a restore: {note:?} is listed {times} times"
             );
         }
@@ -105,9 +97,16 @@ impl Shift {
         let invented = self.notes.values().flatten().find(|&note| !self.written.iter().any(|it| it.1 == *note));
         ensure!(invented.is_none(), "a restore has brought back a note that never stood: {invented:?}");
         let is_listed = |id, note| self.notes.get(id).is_some_and(|list: &Vec<_>| list.contains(note));
-        self.undone = self.written.iter().filter(|(id, note, _)| !is_listed(id, note)).cloned().collect();
+        self.undone = self.written.iter().filter(|(id, note)| !is_listed(id, note)).cloned().collect();
         Ok(())
     }
+}
+
+/// Whether the history has it. [Another judge](crate::histories) sees that it has all that any hub does.
+fn is_entered(state: &State, id: ExcursionId, given: &Acknowledgement) -> bool {
+    let mut entries = state.history().changes().rev().flatten().filter(|it| it.time == given.at && it.who == given.by);
+    let id = (id.start, id.depot, id.sensor, id.rule);
+    entries.any(|it| matches!(it.act, Act::Acknowledged { excursions, note, .. } if note == given.note && excursions.contains(&id)))
 }
 
 /// The notes that are made at depots have [a judge of their own](crate::staff).

@@ -1,6 +1,7 @@
 //! Takes the notes that were made at depots.
 //!
-//! A depot sends each until it hears that the roots have it, and again after a restore. Only it knows who wrote a note, so it is trusted
+//! A depot sends each until it hears that the roots have it, and again after a restore. They enter it in the history too, since that depot may
+//! have gone by then. Only it knows who wrote a note, so it is trusted
 //! for that, on its own excursions and those that it took for its own before it heard of a move. The audit log names the depot.
 //!
 //! A note may be on a run that is not listed, as when its sensor had moved and its readings have yet to count at the new depot. The
@@ -9,6 +10,7 @@
 use std::collections::BTreeSet;
 
 use tiertrack_protocol::answers::AuditEntry;
+use tiertrack_protocol::history::Act;
 use tiertrack_protocol::notes::DepotNote;
 use tiertrack_protocol::relay::Outcome;
 use tiertrack_protocol::time::Duration;
@@ -37,13 +39,45 @@ impl Excursion {
 impl State {
     /// [`Outcome::Unknown`] has the depot try again later.
     pub(in crate::state) fn take_depot_note(&mut self, depot: DepotId, note: &DepotNote) -> Outcome {
+        let is_recalled = self.catch_up.depot_notes.get(&depot).is_some_and(|notes| notes.contains(note));
+        self.list_depot_note(depot, note, is_recalled)
+    }
+
+    /// Takes a note that earlier roots took, as if its depot were sending it again.
+    pub(in crate::state) fn recall_depot_note(&mut self, depot: DepotId, note: DepotNote) {
+        if (depot as usize) < self.depots.len() {
+            self.catch_up.depot_notes.entry(depot).or_default().push(note);
+        }
+    }
+
+    pub(super) fn attach_recalled_depot_notes(&mut self) {
+        for (depot, mut notes) in std::mem::take(&mut self.catch_up.depot_notes) {
+            notes.retain(|note| self.list_depot_note(depot, note, true) == Outcome::Unknown);
+            self.catch_up.depot_notes.extend((!notes.is_empty()).then_some((depot, notes)));
+        }
+    }
+
+    /// Enters a note in the history, unless its depot has written too much.
+    fn enter_depot_note(&mut self, depot: DepotId, note: &DepotNote, audit_entries: usize) -> bool {
+        let fits = self.charge_for_note(depot, note.size() + audit_entries * ENTRY_BYTES);
+        if fits {
+            self.record_new(
+                String::new(),
+                self.ticked_at.unwrap_or(0),
+                Act::DepotNote { depot, note: note.clone().into() },
+            );
+        }
+        fits
+    }
+
+    fn list_depot_note(&mut self, depot: DepotId, note: &DepotNote, is_recalled: bool) -> Outcome {
         // The one that it names may be yet to come.
         let cursor = self.cursor(depot);
         let has_all = note.listed_to <= cursor.time && cursor.looking_back.is_none() || !self.may_report(depot);
         let found = self.subject_of(depot, note).filter(|&(_, is_named)| is_named || has_all);
         let Some((id, excursion)) = found.and_then(|(id, _)| Some((id, self.excursions.get(id)?))) else {
             return if has_all && !self.is_as_release_0_4 {
-                self.keep_unmatched(depot, note)
+                self.keep_unmatched(depot, note, is_recalled)
             } else {
                 Outcome::Unknown
             };
@@ -55,7 +89,7 @@ impl State {
         }
         // The end or the explanation that its author saw may be yet to come, too.
         let is_early = !has_all && excursion.is_worse_than_seen(note);
-        if is_early || !self.charge_for_note(depot, note.size() + ENTRY_BYTES) {
+        if is_early || !(is_recalled || self.enter_depot_note(depot, note, 1)) {
             return Outcome::Unknown;
         }
         self.add_depot_note(depot, id, note);
@@ -75,7 +109,7 @@ impl State {
         self.access.record(AuditEntry { time: self.ticked_at.unwrap_or(given.at), who, what });
     }
 
-    fn keep_unmatched(&mut self, depot: DepotId, note: &DepotNote) -> Outcome {
+    fn keep_unmatched(&mut self, depot: DepotId, note: &DepotNote, is_recalled: bool) -> Outcome {
         let is_same = |(at, kept): &(DepotId, DepotNote)| {
             (*at, &kept.excursion) == (depot, &note.excursion) && kept.acknowledgement.repeats(&note.acknowledgement)
         };
@@ -89,7 +123,7 @@ impl State {
         };
         let places = self.catalog.places_of([&*note.sensor]);
         let has_had_it = places.iter().any(|place| place.0 == depot && was_there(place));
-        if !(has_room && has_had_it && self.charge_for_note(depot, note.size() + 2 * ENTRY_BYTES)) {
+        if !(is_recalled || has_room && has_had_it && self.enter_depot_note(depot, note, 2)) {
             return Outcome::Unknown;
         }
         let title = format!("{} of {} under {}, which is not listed,", note.excursion, note.sensor, note.rule);

@@ -47,6 +47,7 @@ impl State {
     pub(in crate::state) fn attach_recalled_notes(&mut self) {
         let notes = std::mem::take(&mut self.catch_up.audited_notes);
         self.catch_up.audited_notes = self.attach(notes, State::add_note);
+        self.attach_recalled_depot_notes();
         // A migration's wait until its end, so that a note on several depots' excursions is one entry of the audit log.
         if !self.is_catching_up() {
             let notes = std::mem::take(&mut self.catch_up.acknowledgements);

@@ -3,7 +3,7 @@
 use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub};
 
 use super::*;
-use crate::{Change, Command};
+use crate::{Change, Command, Testimony};
 
 /// Its hub has the key 10, and its depot 11.
 fn founded() -> State {
@@ -35,7 +35,10 @@ fn restored(lost: &State) -> State {
     let mut state = founded();
     state.branch(lost.restore_id + 1);
     state.await_reports();
-    state.take_own_history(lost.history().blocks()[state.history().blocks().len()..].to_vec());
+    state.take_own_history(
+        Some(lost.history().head()),
+        lost.history().blocks()[state.history().blocks().len()..].to_vec(),
+    );
     State::restore(&state.snapshot()).unwrap()
 }
 
@@ -50,7 +53,9 @@ fn nodes_that_were_given_new_keys_are_awaited_unless_those_are_revoked_too() {
     hear_keys(&mut state, [20, 21]);
     assert_eq!(awaited(&restored(&state)), ["h", "d"]);
     revoke(&mut state, [20, 21]);
-    assert!(awaited(&restored(&state)).is_empty());
+    let mut state = restored(&state);
+    state.hear_witness("r1".into(), Testimony::Own, 1);
+    assert!(awaited(&state).is_empty());
 }
 
 #[test]
@@ -69,20 +74,33 @@ fn a_hub_cannot_fill_the_history_with_keys() {
 }
 
 #[test]
-#[should_panic(expected = "they are not awaited")]
-fn known_issue_a_new_key_that_the_restored_history_lacks_is_not_awaited() {
+fn a_revoked_hub_is_awaited_if_the_restored_history_may_lack_its_new_key() {
     let mut state = founded();
     revoke(&mut state, [10, 11]);
     let copy = State::restore(&state.snapshot()).unwrap();
     hear_keys(&mut state, [20, 21]);
-    assert_eq!(awaited(&restored(&copy)), awaited(&restored(&state)), "they are not awaited");
+    let mut restored = restored(&copy);
+    restored.hear_witness("r1".into(), Testimony::Borrowed, 1);
+    assert_eq!(awaited(&restored), ["h"], "it is not awaited");
+    // It brings the depot's.
+    restored.take_own_history(Some(state.history().head()), state.history().blocks().to_vec());
+    assert_eq!(awaited(&restored), ["h", "d"]);
 }
 
 #[test]
-#[should_panic(expected = "the revocation is undone")]
-fn known_issue_a_second_restore_undoes_a_revocation_that_was_made_during_the_wait() {
+fn a_second_restore_keeps_a_revocation_that_was_made_during_the_wait() {
     let mut state = restored(&founded());
     revoke(&mut state, [11, 12]);
     assert!(state.is_revoked(11));
     assert!(restored(&state).is_revoked(11), "the revocation is undone");
+}
+
+#[test]
+fn a_depot_that_joined_after_the_backup_is_awaited_under_a_key_that_it_was_then_given() {
+    let mut state = restored(&founded());
+    state.registry.depots.clear();
+    state.recall_joins(&[("d".into(), 11)].into());
+    revoke(&mut state, [11, 12]);
+    state.recall_key(KeyHolder::Depot(0), 21, 3);
+    assert_eq!(awaited(&state), ["h", "d"]);
 }

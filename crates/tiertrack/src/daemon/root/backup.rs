@@ -10,7 +10,7 @@ use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use ring::digest::{SHA256, digest};
-use tiertrack_protocol::history::{Revocations, head_of};
+use tiertrack_protocol::history::{History, Revocations, head_of};
 use tiertrack_protocol::{Role as TokenRole, Token};
 use tiertrack_root::{Change, Command, Outcome, State, TokenEntry};
 
@@ -142,13 +142,22 @@ pub(crate) fn give_to_owner_of(keys: &Path, paths: impl Iterator<Item = PathBuf>
 /// a new machine that has been started once has a history too, but of the network that it founded.
 fn roll_forward(state: &mut State, snapshot: &[u8], tls: &Path) -> io::Result<(Revocations, bool)> {
     let own = HistoryFile::open(tls).1;
-    if let Some(from) = state.lacks(head_of(own.whole())) {
-        state.apply(Command::History(own.whole()[from..].to_vec()));
+    take_all(state, &own);
+    let interim = HistoryFile::open_interim(tls).1;
+    if interim.head().first == state.history().head().first {
+        take_all(state, &interim);
     }
     let [founded_at, of_backup] =
         [&own, state.history()].map(|it| it.entries().next().flatten().map(|first| first.time));
     let (earlier, has_earlier) = tiertrack_migrate::revocations::recorded(tls, state, snapshot)?.unwrap_or_default();
     Ok((own.revocations().with(earlier), has_earlier || founded_at == of_backup))
+}
+
+fn take_all(state: &mut State, file: &History) {
+    let (head, mut last) = (head_of(file.whole()), None);
+    while let Some(from) = state.lacks(head).filter(|&from| last.replace(from) != Some(from)) {
+        state.apply(Command::HistoryOf(head, file.whole()[from..].to_vec()));
+    }
 }
 
 /// Ends what has been revoked or used since the backup, or may have been. Gives the new token if any, and what to tell the operator.

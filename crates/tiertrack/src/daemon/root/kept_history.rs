@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tiertrack_protocol::history::{BLOCKS_AT_ONCE, Head, History, Revocations, head_of};
-use tiertrack_root::{Change, Command, State};
+use tiertrack_root::{Change, Command, State, Testimony};
 use tokio::sync::{Mutex, watch};
 
 use super::Root;
@@ -23,8 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct KeptHistory {
     tls: PathBuf,
-    /// A root that has none has missed no change.
-    has_peers: bool,
+    /// How many there are. A lone one has missed no change.
+    roots: usize,
     file: Arc<Mutex<Kept>>,
     /// The state has been given all that it can take of the file.
     is_offered: watch::Sender<bool>,
@@ -35,16 +35,19 @@ struct Kept {
     head: Head,
     /// What the file had at this start, until that has been offered.
     found: Option<History>,
+    /// The first file may be missing or in conflict while a hub is awaited, and an operator may then put a hub's in its place.
+    interim: HistoryFile,
 }
 
 impl KeptHistory {
-    pub fn open(tls: &Path, has_peers: bool) -> KeptHistory {
+    pub fn open(tls: &Path, roots: usize) -> KeptHistory {
         let (file, found) = HistoryFile::open(tls);
-        let kept = Kept { file, head: head_of(found.whole()), found: Some(found) };
+        let kept =
+            Kept { file, head: head_of(found.whole()), found: Some(found), interim: HistoryFile::open_interim(tls).0 };
         KeptHistory {
             tls: tls.to_owned(),
-            has_peers,
-            is_offered: watch::Sender::new(kept.head.blocks == 0),
+            roots,
+            is_offered: watch::Sender::new(kept.head.blocks == 0 && kept.interim.head().blocks == 0),
             file: Mutex::new(kept).into(),
         }
     }
@@ -74,25 +77,23 @@ impl Root {
 
     /// Fails while a token may have been revoked without the restored root having heard.
     pub(super) async fn know_revocations(&self) -> Result<(), ApiError> {
-        match self.history.has_peers && self.glance(|state| state.sole_witness().is_some()).await {
-            true => Err(ApiError::unavailable(
-                "the restored root may have missed a revocation, so it takes no token until it has heard a hub or another root. If \
-                 none is left, restore again with --trust-backup",
-            )),
-            false => Ok(()),
-        }
+        let awaited = |state: &State| {
+            state.sole_witness().map(|_| Vec::from_iter(state.awaited_hubs().map(|it| it.0)).join(", "))
+        };
+        let Some(hubs) = (if self.history.roots > 1 { self.glance(awaited).await } else { None }) else {
+            return Ok(());
+        };
+        Err(ApiError::unavailable(format!(
+            "the restored root may have missed a revocation, so it takes no token until it has heard the other roots, or these \
+             hubs: {hubs}. If they are gone, restore again with --trust-backup"
+        )))
     }
 
     /// Brings the file up to date with this root's state, unless it cannot for now.
     pub(super) async fn save_history(&self) {
         let mut kept = self.history.file.clone().lock_owned().await;
         if let Some(found) = &kept.found {
-            if !self.glance(State::is_founded).await || self.offer(found).await.is_err() {
-                return;
-            }
-            let name = self.name.clone();
-            let is_awaited = self.glance(move |state| state.sole_witness().is_some_and(|it| *it != *name)).await;
-            if is_awaited && kept.head.blocks > 0 && self.commit(Command::History(Vec::new())).await.is_err() {
+            if !self.glance(State::is_founded).await || self.testify(found).await.is_err() {
                 return;
             }
             kept.found = None;
@@ -100,19 +101,45 @@ impl Root {
         }
         // A file that has parted from the state may be the one that an operator will choose. And a new one would tell the next
         // restore that this root knows of every revocation.
-        let head = kept.head;
+        let (head, interim) = (kept.head, kept.interim.head());
         let news = self.glance(move |state| {
-            let (history, is_settled) = (state.history(), state.awaited_hubs().next().is_none());
-            (head_of(history.whole()) != head && (is_settled || head.blocks > 0 && history.has(head)))
-                .then(|| history.whole().to_vec())
+            let (blocks, is_settled) = (state.history().whole(), state.awaited_hubs().next().is_none());
+            let is_due = head_of(blocks) != head && (is_settled || head.blocks > 0 && state.shares(head).is_some());
+            let is_interim_due = interim != if is_settled { Head::default() } else { head_of(blocks) };
+            (is_due || is_interim_due).then(|| (blocks.to_vec(), is_due, is_settled))
         });
-        let Some(blocks) = news.await else { return };
+        let Some((blocks, is_due, is_settled)) = news.await else { return };
         blocking(move || {
-            if kept.file.save(&blocks) {
+            if is_due && kept.file.save(&blocks) {
                 kept.head = head_of(&blocks);
+            }
+            if !is_settled {
+                kept.interim.save(&blocks);
+            } else if kept.head == head_of(&blocks) {
+                kept.interim.remove();
             }
         })
         .await;
+    }
+
+    /// Gives the state what both files have, and says what that is worth.
+    async fn testify(&self, found: &History) -> Result<(), ApiError> {
+        self.offer(found).await?;
+        let tls = self.history.tls.clone();
+        let interim = blocking(move || HistoryFile::open_interim(&tls).1).await;
+        let (first, is_wanted) = self.glance(|state| (state.history().head().first, state.wants_witnesses())).await;
+        if interim.head().first == first {
+            self.offer(&interim).await?;
+        }
+        let file = match found.blocks().iter().any(|block| block.signature.is_some()) {
+            _ if found.head().first != first => Testimony::Nothing,
+            true => Testimony::Borrowed,
+            false => Testimony::Own,
+        };
+        if is_wanted {
+            self.commit(Command::HistoryShown { root: self.name.to_string(), file, roots: self.history.roots }).await?;
+        }
+        Ok(())
     }
 
     async fn offer(&self, found: &History) -> Result<(), ApiError> {
@@ -122,9 +149,10 @@ impl Root {
             self.pass_barrier().await?;
             let lacks = self.glance(move |state| state.lacks(head)).await;
             let Some(from) = lacks.filter(|_| std::mem::replace(&mut last, lacks) != lacks) else { break };
-            self.commit(Command::History(found.whole()[from..].iter().take(BLOCKS_AT_ONCE).cloned().collect())).await?;
+            self.commit(Command::HistoryOf(head, found.whole()[from..].iter().take(BLOCKS_AT_ONCE).cloned().collect()))
+                .await?;
         }
-        if self.glance(move |state| state.history().has(head)).await {
+        if self.glance(move |state| state.shares(head).is_some()).await {
             return Ok(());
         }
         let missing = self.history.revocations().await.without(&self.read(State::revocations).await);

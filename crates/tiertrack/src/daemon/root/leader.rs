@@ -237,7 +237,11 @@ impl Leadership {
                 queue.push_back((command, Some(question.reply)));
             }
             Ok(LeaderRequest::Commit(
-                command @ (Command::Alarms(_) | Command::Registry(_) | Command::Delivered(_) | Command::History(_)),
+                command @ (Command::Alarms(_)
+                | Command::Registry(_)
+                | Command::Delivered(_)
+                | Command::HistoryOf(..)
+                | Command::HistoryShown { .. }),
             )) => queue.push_back((command, Some(question.reply))),
             _ => {}
         }

@@ -213,7 +213,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         life: args.certificate_life,
         archive: args.archive.as_ref().map(ToString::to_string),
     };
-    let history = kept_history::KeptHistory::open(&args.node.tls, !args.peers.is_empty());
+    let history = kept_history::KeptHistory::open(&args.node.tls, 1 + args.peers.len());
     let (root, outputs) = (
         Root::new(args.node.name, group.clone(), clock, shared_status.leaders.clone(), inquire, registrar, history),
         group.outputs(),

@@ -111,13 +111,42 @@ fn a_restored_root_that_may_have_missed_a_revocation_takes_no_token_until_anothe
 }
 
 #[test]
-#[should_panic(expected = "a revoked token works again")]
-fn known_issue_a_token_works_at_a_restored_root_if_the_first_hub_to_be_heard_missed_its_revocation_too() {
+fn a_restored_root_takes_no_token_on_the_word_of_a_hub_that_may_have_missed_its_revocation_too() {
     let (mut network, leaver) = restore_a_root_that_missed_a_revocation(&["h2"]);
     network.kill("h1");
     ["r1", "h2"].into_iter().for_each(|node| network.restart(node));
-    until("r1 answers", || network.api("r1").get("/api/v1/catalog").is_ok());
+    let client = Client::new(&network.node("r1").http, &leaver);
+    until("h2 has been heard", || {
+        let refused = client.get("/api/v1/tokens").expect_err("a revoked token works again");
+        format!("{refused:#}").contains("these hubs: h1.")
+    });
+    network.restart("h1");
     assert_eq!(status_for(&network, &leaver), 401, "a revoked token works again");
+}
+
+#[test]
+#[should_panic(expected = "a revoked token works again")]
+fn known_issue_a_revoked_token_works_if_most_roots_have_lost_their_history_and_the_first_hub_missed_it_too() {
+    let (mut network, leaver) = restore_a_root_that_missed_a_revocation(&["h2"]);
+    network.kill("h1");
+    ["r2", "r3"].into_iter().for_each(|root| fs::remove_file(network.node(root).tls.join("history")).unwrap());
+    ["r1", "r2", "r3", "h2"].into_iter().for_each(|node| network.restart(node));
+    assert_eq!(status_for(&network, &leaver), 401, "a revoked token works again");
+}
+
+#[test]
+fn a_second_restore_keeps_a_revocation_that_no_hub_has_heard_of_though_the_root_has_no_history() {
+    let mut network = Network::start();
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    for expected in [json!([]), json!([{"serial": 77}])] {
+        network.wipe("r1");
+        fs::remove_file(network.node("r1").tls.join("history")).ok();
+        succeeded(restore(&network, &["--trust-backup"]));
+        network.restart("r1");
+        assert_eq!(eventually("r1 answers", || network.api("r1").get("/api/v1/revocations").ok()), expected);
+        until("it is revoked", || network.api("r1").post("/api/v1/revocations", &json!({"serial": 77})).is_ok());
+    }
 }
 
 #[test]

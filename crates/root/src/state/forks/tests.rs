@@ -1,0 +1,74 @@
+//! Two sets of roots go on from one backup, and each is then shown the other's history.
+
+use tiertrack_protocol::{Role, Token};
+use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub};
+
+use super::*;
+use crate::{Change, Command};
+
+fn fleet(depots: &[&str]) -> Fleet {
+    Fleet {
+        hubs: vec![FleetHub { name: "h".into(), address: None }],
+        depots: depots.iter().map(|&it| FleetDepot { name: it.into(), hub: "h".into(), labels: Vec::new() }).collect(),
+        ..Fleet::default()
+    }
+}
+
+fn founded() -> State {
+    let (catalog, mut state) = (Catalog::found(&fleet(&["d"]), &Default::default()).unwrap().into(), State::default());
+    state.apply(Command::Found { catalog, tuning: Default::default(), admin: [0; 32], time: 1 });
+    state
+}
+
+fn after(backup: &State, id: u64, changes: impl IntoIterator<Item = Change>) -> State {
+    let mut state = State::restore(&backup.snapshot()).unwrap();
+    state.branch(id);
+    changes.into_iter().for_each(|change| drop(state.change_at_once("ann".into(), 2, change)));
+    state
+}
+
+fn revoking(serials: std::ops::Range<u64>) -> impl Iterator<Item = Change> {
+    serials.map(|serial| Change::RevokeCertificate { serial })
+}
+
+fn adding(depot: &str) -> Change {
+    Change::ApplyFleet(fleet(&["d", depot]).into())
+}
+
+fn shown(state: &State, other: &State, at_once: usize) -> State {
+    let (mut state, head) = (State::restore(&state.snapshot()).unwrap(), other.history().head());
+    for _ in 0..300 {
+        let Some(from) = state.lacks(head) else { return state };
+        state.apply(Command::HistoryOf(head, other.history().blocks()[from..].iter().take(at_once).cloned().collect()));
+        state = State::restore(&state.snapshot()).unwrap();
+    }
+    panic!("it asks for ever");
+}
+
+#[test]
+fn forks_of_any_lengths_are_merged_with_each_entry_once_whichever_is_heard_first() {
+    for (shared, ours, theirs, at_once) in itertools::iproduct!([0, 3, 40], [0, 1, 30], [0, 1, 30], [1, 16]) {
+        let backup = after(&founded(), 1, revoking(0..shared));
+        let one = after(&backup, 2, revoking(100..100 + ours));
+        let other = after(&backup, 3, revoking(200..200 + theirs).chain([adding("e")]));
+        let [first, second] = [shown(&one, &other, at_once), shown(&other, &one, at_once)];
+        for merged in [&first, &second, &shown(&first, &second, at_once), &shown(&other, &first, at_once)] {
+            assert_eq!((merged.revoked().count() as u64, merged.catalog.depots.len()), (shared + ours + theirs, 2));
+            assert_eq!(merged.history().entries().count() as u64, 2 + shared + ours + theirs);
+            assert_eq!(shown(&backup, merged, at_once).history(), merged.history());
+        }
+        assert!(first.shares(other.history().head()).and(second.shares(one.history().head())).is_some());
+    }
+}
+
+#[test]
+fn of_a_fork_whose_change_conflicts_only_what_stands_alone_is_taken() {
+    let token = |hash| Change::CreateToken { name: "x".into(), token: Token::new([hash; 32], Role::View) };
+    for (ours, theirs) in [(adding("e"), adding("f")), (token(1), token(2))] {
+        let other = after(&founded(), 3, [theirs, adding("g")].into_iter().chain(revoking(7..8)));
+        let one = after(&founded(), 2, [ours]);
+        let merged = shown(&one, &other, 16);
+        assert!(merged.is_revoked(7) && merged.authorize(&[2; 32]).is_none());
+        assert_eq!((merged.catalog.version, merged.shares(other.history().head())), (one.catalog.version, None));
+    }
+}
