@@ -1,13 +1,13 @@
 # Adding a depot unsettles the windows from before it
 
-It is [open](../../docs/known-issues/stuck-or-late/adding-a-depot-unsettles-the-windows-from-before-it.md), and no fix has been tried.
-
 **Found by** an outside test of fleet changes.
 
 **How it showed.** A depot was added before its machine was installed. None of the windows that had settled still was, against "it stays so".
 
-**Cause.** `View::row` in `root/src/read/answers.rs` goes by a group's present depots in every window. `departed` spares the windows after a depot's sensors left, and nothing spares those before they came.
+**Cause.** `View::row` in `root/src/read/answers.rs` went by a group's present depots in every window. `departed` spares the windows after a depot's sensors left, and nothing spared those before they came.
 
-**Fix to try.** Leave a depot that has never reported out of the windows that ended before it was added. What it later logs for them amends them, as any late reading does. The simulator's judge of coverage must learn the same.
+**Fix.** `View::newcomers` leaves a depot out of a row's coverage if its first sensor there came after the window had ended, until it is covered past that end. So it also serves for a depot that is cut off when it gains such a sensor. What it later logs for the window amends it, as any late reading does. The simulator's judge of coverage has the same rule, and still demands the exact `covered_to`.
 
-**Test.** `known_issue_adding_a_depot_unsettles_the_windows_from_before_it`.
+**Cost.** For each row that is not covered past its window, one pass over the depots whose sensors in it have changed.
+
+**Test.** `adding_a_depot_leaves_the_windows_from_before_it_settled`.

@@ -59,6 +59,7 @@ pub struct Oracle {
     watches: BTreeMap<String, Watch>,
     pub excursions: Excursions,
     retirements: BTreeMap<(usize, usize), (Version, Time)>,
+    additions: BTreeMap<(usize, usize), (Version, Time)>,
     heard: Heard,
     version: u64,
     /// The version that last changed the fleet.
@@ -85,6 +86,7 @@ impl Oracle {
             watches: questions.iter().map(watch).collect(),
             excursions: Excursions::new(rules),
             retirements: BTreeMap::new(),
+            additions: BTreeMap::new(),
             heard: BTreeMap::new(),
             version: 0,
             fleet: 0,
@@ -162,6 +164,7 @@ impl Oracle {
             sources: &listed.iter().map(|source| source.1).collect::<Vec<_>>(),
             released,
             retirements: &self.retirements,
+            additions: &self.additions,
             must_be_current: demands.current_rows,
             changing_hands: demands.changing_hands,
             slow_to_look_back: demands.slow_to_look_back,

@@ -31,6 +31,8 @@ pub struct Scene<'a> {
     pub released: u64,
     /// The catalog version that retired each depot's sensor, and when.
     pub retirements: &'a BTreeMap<(usize, usize), (Version, Time)>,
+    /// The same for those that were added after the first fleet.
+    pub additions: &'a BTreeMap<(usize, usize), (Version, Time)>,
     /// Every depot has had a path for long enough that promise 6 applies to rows.
     pub must_be_current: bool,
     pub changing_hands: u64,

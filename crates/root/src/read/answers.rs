@@ -278,6 +278,17 @@ impl<'a> View<'a> {
         left.map(|(id, _)| *id).collect()
     }
 
+    /// The depots, in order, that got their first sensors in a row only after its window had ended, and are not yet covered past that.
+    /// It may have settled without them. Whatever they log for it is late, and amends it.
+    fn newcomers(&self, group: &Group, window_end: Time) -> Vec<DepotId> {
+        let is_new = |&&(id, own): &&(DepotId, SensorVersions)| {
+            own.added > group.versions.added
+                && self.depot(id).time <= window_end
+                && window_end <= self.snapshot.timeline.time_of(own.added)
+        };
+        group.changed.iter().filter(is_new).map(|it| it.0).collect()
+    }
+
     /// `key` is that of the first of the row's cells. If they are `held`, they are as they were at that coverage.
     fn row(&self, query: &Query, group: &Group, key: Key<Cell>, readout: &Readout, held: Option<&Coverage>) -> Row {
         let snapshot = self.snapshot;
@@ -296,8 +307,10 @@ impl<'a> View<'a> {
             let own = self.depot(*id);
             own.time == summary.time || own.lived_to < Time::MAX || own.stale > 0 || silent.binary_search(id).is_ok()
         };
-        let is_held_back = departed.iter().any(holds_it_back);
-        summary.depots -= departed.len() as u32;
+        let uncovered_end = window_end.filter(|&end| summary.time <= end && query.over.is_none());
+        let newcomers = uncovered_end.map_or(Vec::new(), |end| self.newcomers(group, end));
+        let is_held_back = departed.iter().any(holds_it_back) || !newcomers.is_empty();
+        summary.depots = summary.depots.saturating_sub((departed.len() + newcomers.len()) as u32);
 
         // The rare row that does not simply cover each contributor as far as `sources` says.
         if held.is_some()
@@ -336,7 +349,7 @@ impl<'a> View<'a> {
                 if time != depot.cursor.time {
                     coverage.insert(entry.name.clone(), (time >= 0).then_some(time));
                 }
-                if departed.binary_search(&id).is_ok() {
+                if departed.binary_search(&id).is_ok() || newcomers.binary_search(&id).is_ok() {
                     continue;
                 } else if !depot.released {
                     let stale = snapshot.is_mute(id)

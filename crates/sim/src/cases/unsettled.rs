@@ -6,8 +6,7 @@ use crate::roster::Node;
 use crate::world::World;
 
 #[test]
-#[should_panic(expected = "they are settled no longer")]
-fn known_issue_adding_a_depot_unsettles_the_windows_from_before_it() {
+fn adding_a_depot_leaves_the_windows_from_before_it_settled() {
     let mut world = running(plan());
     let settled = |world: &mut World| all_rows(world, 0)[..2].iter().all(|row| row.settled);
     play(&mut world, &[(Action::cut(Node::Hub(0), Some(Node::Depot(2))), 120_000)]);

@@ -101,6 +101,10 @@ impl Oracle {
                     for (sensor, _) in entry.sensors.iter().enumerate().filter(|(_, s)| s.retired || entry.retired) {
                         self.retirements.entry((depot, sensor)).or_insert((version, time));
                     }
+                    for sensor in self.at_roots.depots.get(depot).map_or(0, |it| it.sensors.len())..entry.sensors.len()
+                    {
+                        self.additions.insert((depot, sensor), (version, time));
+                    }
                 }
                 self.watches.values_mut().for_each(|watch| watch.enrol(&roster));
                 self.at_roots = roster;
@@ -137,6 +141,7 @@ impl Oracle {
             at_roots: self.at_roots,
             fleet: self.fleet,
             retirements: self.retirements,
+            additions: self.additions,
             ..
         } = backup;
     }

@@ -33,7 +33,9 @@ impl Watch {
                 Some((_, last)) => *last = time,
                 None => seen.coverage.push((*depot, time)),
             }
-            if scene.released >> depot & 1 == 0 && !self.has_left(group, (*depot, sensors), row, scene) {
+            let is_out = self.has_left(group, (*depot, sensors), row, scene)
+                || self.came_later(group, (*depot, sensors), row, scene);
+            if scene.released >> depot & 1 == 0 && !is_out {
                 let entry = &scene.roster.depots[*depot];
                 let is_silent =
                     |&no: &usize| source.silent.contains_key(&entry.sensors[no].name) && entry.shows(no, source.fleet);
@@ -96,6 +98,16 @@ impl Watch {
             && self.last_retirement(group, scene).is_none_or(|(last, _)| version < last)
             && truth.version_at(truth.covered_to) >= version
             && row.window.is_none_or(|start| start >= time)
+    }
+
+    /// Whether a depot's sensors in a row came after those of others and after the row's window, and it has yet to report past that.
+    fn came_later(&self, group: &Group, (depot, sensors): (usize, &[usize]), row: &Row, scene: &Scene) -> bool {
+        let Some(start) = row.window.filter(|_| self.question.over.is_none()) else { return false };
+        let end = self.question.window(start).end;
+        let first = |depot, sensors: &[usize]| sensors.iter().map(|&no| scene.additions.get(&(depot, no))).min()?;
+        scene.sources[depot].covered_to <= Some(end)
+            && first(depot, sensors)
+                .is_some_and(|own| end <= own.1 && group.members.iter().any(|it| first(it.0, &it.1) < Some(own)))
     }
 
     /// Whether all of a row's sensors were retired before its window, their depots have said so, and it shows no readings.
