@@ -15,9 +15,7 @@
 
 **Fix.** `Body::WantApplied`, in `strangers.rs`.
 
-**What is left** is [a sensor that has been retired again](../../docs/known-issues/lost-or-doubled/kept-readings-are-rejected-if-their-sensor-is-retired-in-the-same-outage.md). Its readings now reach intake, which rejects them aloud.
-The guess that the log had yet to hear of the retirement was wrong: allowing for that changed nothing in 20 runs. It seems that a quiet depot logs the news at its first free log time, which is before those readings.
-The next thing to try is to ask the roots for the time of the retirement too.
+A sensor that has been retired again needed [a second fix](kept-readings-of-a-retired-sensor.md).
 
 **Cost.** One small question for each such change. The readings count a round trip after the depot hears, so perhaps as late ones.
 

@@ -67,7 +67,7 @@ impl<L: Log> Depot<L> {
         if own.is_some_and(|own| is_news(&own.layout) || own.layout.branch() != config.layout.branch()) {
             // The change is dated by this clock.
             self.set_clock(now, conn, welcome.heartbeat);
-            self.seal_old_fleet(now, Some(cursor));
+            self.seal_old_fleet(now, Some((cursor, &config.layout)));
         } else if self.note.is_none() && self.ends_a_period_in_log(&config.layout, cursor) {
             self.set_clock(now, conn, welcome.heartbeat);
             self.seal_to_present(now);

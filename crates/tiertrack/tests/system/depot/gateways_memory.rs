@@ -324,14 +324,7 @@ fn after_a_move_and_a_retirement_unheard() -> Value {
 }
 
 #[test]
-fn a_kept_message_counts_or_is_told_of_if_its_sensor_is_retired_before_the_depot_hears_of_its_move() {
-    let source = after_a_move_and_a_retirement_unheard();
-    assert!(source["readings"] == 1 || source["rejecting"] == json!(["retired_sensor"]), "{source}");
-}
-
-#[test]
-#[should_panic(expected = "it is rejected")]
-fn known_issue_a_kept_message_is_rejected_if_its_sensor_is_retired_in_the_same_outage() {
+fn a_kept_message_counts_though_its_sensor_is_retired_in_the_same_outage() {
     assert_eq!(after_a_move_and_a_retirement_unheard()["readings"], 1, "it is rejected");
 }
 
