@@ -138,9 +138,9 @@ impl<'a, L: Log> Judge<'a, L> {
         self.add(name, Added { reading, position })
     }
 
-    /// Nobody has acknowledged its readings yet, so they may still be refused.
+    /// This log has not acknowledged its readings, so they may still be refused.
     fn is_first_hand(&self) -> bool {
-        matches!(self.origin, Origin::Gateway | Origin::Broker)
+        matches!(self.origin, Origin::Gateway | Origin::Broker | Origin::Rescued)
     }
 
     /// The number to log a new reading under, and any doubt that a move casts on it.
@@ -156,7 +156,7 @@ impl<'a, L: Log> Judge<'a, L> {
                 let last = numbering.all_of_name(incoming.sensor).last().copied();
                 let number = own.filter(|&own| !has_left(own)).or_else(|| numbering.working(incoming.sensor));
                 // It may have left, come back and been retired.
-                let number = number.or(own.and(last));
+                let number = number.or(last.filter(|_| own.is_some() || self.origin == Origin::Rescued));
                 let is_over = |no| {
                     self.depot.retired_at(no).is_some_and(|at| incoming.time > at) && self.origin != Origin::Accepted
                 };

@@ -28,6 +28,8 @@ pub enum Origin {
     Gateway,
     /// Its publisher cannot be told.
     Broker,
+    /// An operator, from the dump of a log that had acknowledged it. There is nowhere else to send it.
+    Rescued,
     /// This depot, which acknowledged it earlier.
     Offered,
     /// The same, but it had kept it for being ahead of its clock.

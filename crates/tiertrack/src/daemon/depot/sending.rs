@@ -61,7 +61,7 @@ fn rows_of(dump: &Path) -> anyhow::Result<impl Iterator<Item = csv::Result<Row>>
 fn post(depot: &Client, batch: &Value) -> Result<Value, client::Error> {
     let began = Instant::now();
     loop {
-        match depot.post("/api/v1/readings", batch) {
+        match depot.post("/api/v1/readings?rescued=true", batch) {
             Err(client::Error::Refused { status: 429 | 503, .. }) if began.elapsed() < PATIENCE => {
                 std::thread::sleep(Duration::from_secs(1));
             }

@@ -255,6 +255,67 @@ fn is_held(network: &Network) -> bool {
     alarms["active"].as_array().unwrap().iter().any(|it| it["kind"] == "held" && it["depot"] == "d3")
 }
 
+/// Restores the root with no copy of the changes since its backup.
+fn hold(network: &mut Network) {
+    network.kill("r1");
+    ["h1", "h2"].into_iter().for_each(|hub| lose_history(network, hub));
+    network.restart("h2");
+    lose_history(network, "r1");
+    restore_with(network, &["--trust-backup", "--let-coverage-go-back"]);
+
+    until("only h1 is awaited", || awaited(network) == json!([{"hub": "h1", "differs": false}]));
+    succeeded(network.cli("r1", &["catalog", "give-up", "h1"]));
+    until("d3 is held", || is_held(network));
+    network.restart("h1");
+}
+
+/// Its last steps are those of the operations guide.
+#[test]
+fn a_held_depots_remedy_keeps_its_notes_and_the_readings_of_sensors_that_have_left() {
+    let mut network = Network::start();
+    network.api("r1").put("/api/v1/rules/warm", &json!({"when": "value > 80", "for": "5s"})).unwrap();
+    apply(&network, &["gone", "van"]);
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    apply(&network, &["gone", "van", "t4"]);
+    hold(&mut network);
+
+    let send = |readings: &[(&str, i64, i64)]| {
+        let batch = Vec::from_iter(readings.iter().map(|it| json!({"sensor": it.0, "time": it.1, "value": it.2})));
+        assert_eq!(network.api("d3").post("/api/v1/readings", &json!(batch)).unwrap()["accepted"], readings.len());
+    };
+    let start = now() - 6000;
+    send(&[("t4", start, 90), ("t4", start + 6000, 90), ("gone", start + 6000, 1), ("van", start + 6000, 1)]);
+    send(&[("t4", start + 3000, 90), ("gone", start, 1)]);
+    let listed =
+        |network: &Network, node| network.api(node).get("/api/v1/excursions").unwrap()["excursions"][0].clone();
+    let id = eventually("d3 lists the run", || listed(&network, "d3")["id"].as_str().map(String::from));
+    network.api("d3").post(&format!("/api/v1/excursions/{id}/acknowledge"), &json!({"note": "door shut"})).unwrap();
+
+    fs::write(
+        network.path("fleet/sensors.csv"),
+        format!("{SENSORS}t5,d3,door\nt4,d3,temperature\nvan,d1,temperature\n"),
+    )
+    .unwrap();
+    succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    send(&[("van", now() + 5000, 1)]);
+    let from = network.await_source("d3", "is listed", |_| true)["covered_to"].to_string();
+    network.kill("d3");
+    let (data, aside) = (network.node("d3").data.clone(), network.path("aside"));
+    let dump = succeeded(network.cli("r1", &["log", "dump", data.to_str().unwrap(), "--from", &from]));
+    fs::write(network.path("held.csv"), dump).unwrap();
+    fs::rename(&data, &aside).and_then(|()| fs::create_dir(&data)).unwrap();
+    fs::copy(aside.join("notes.json"), data.join("notes.json")).unwrap();
+    network.restart("d3");
+    network.await_source("d3", "is current", |source| source["stale"] == false);
+    succeeded(network.cli("d3", &["log", "send", "held.csv"]));
+    succeeded(network.cli("r1", &["pending", "accept", "d3", "--sensor", "gone"]));
+
+    network.await_source("d1", "has the van's readings", |source| source["readings"] == 2);
+    network.await_source("d3", "has the rest", |source| source["readings"] == 5);
+    until("the roots have the note", || listed(&network, "r1")["acknowledged"]["note"] == "door shut");
+    until("each is in a window", || readings_in_windows(&network) == 7.0);
+}
+
 /// Its last steps are those of the operations guide.
 #[test]
 fn a_depot_whose_sensor_is_in_no_history_is_held_and_then_counts_every_reading_once() {
@@ -263,16 +324,7 @@ fn a_depot_whose_sensor_is_in_no_history_is_held_and_then_counts_every_reading_o
     succeeded(network.cli("r1", &["backup", "saved"]));
     apply(&network, &["t4"]);
     network.await_value("total", network.log("d3", "t4", 50.0));
-    network.kill("r1");
-    ["h1", "h2"].into_iter().for_each(|hub| lose_history(&mut network, hub));
-    network.restart("h2");
-    lose_history(&mut network, "r1");
-    restore_with(&mut network, &["--trust-backup", "--let-coverage-go-back"]);
-
-    until("only h1 is awaited", || awaited(&network) == json!([{"hub": "h1", "differs": false}]));
-    succeeded(network.cli("r1", &["catalog", "give-up", "h1"]));
-    until("d3 is held", || is_held(&network));
-    network.restart("h1");
+    hold(&mut network);
     // The first gets the number that t4 has in the depot's log, and in its hub's copy.
     add(&network, "d3", &["t5", "t4"]);
     network.log("d3", "t4", 60.0);

@@ -11,7 +11,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::response::IntoResponse;
 use futures_util::stream;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use tiertrack_depot::Origin;
 use utoipa::{IntoParams, ToSchema};
 
 use super::access::{MayRead, MaySend};
@@ -71,6 +72,14 @@ pub struct Key {
     key: Option<String>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Sending {
+    /// They are from the dump of a log. Those of a sensor that has since been retired or moved are then kept as pending, and not rejected.
+    #[serde(default)]
+    rescued: bool,
+}
+
 #[derive(Serialize, ToSchema)]
 struct Rejection {
     index: usize,
@@ -80,7 +89,7 @@ struct Rejection {
 /// Log a batch of readings
 ///
 /// Returns once they are on disk. Sending a batch again is safe.
-#[utoipa::path(post, path = "/api/v1/readings", params(Key), request_body = Vec<Reading>, responses(
+#[utoipa::path(post, path = "/api/v1/readings", params(Key, Sending), request_body = Vec<Reading>, responses(
     (status = 200, body = Receipt),
     (status = 400, description = "The body is not a JSON array"),
     (status = 413, description = "Over 32 MiB or 250,000 readings"),
@@ -89,11 +98,17 @@ struct Rejection {
     (status = 503, description = "The log is empty or the clock does not fit it, and the depot has not yet reached the root"),
     (status = 507, description = "The disk is full. Nothing was logged"),
 ))]
-pub async fn post(State(api): State<Api>, _: MaySend, request: Request) -> Result<impl IntoResponse, ApiError> {
+pub async fn post(
+    State(api): State<Api>,
+    _: MaySend,
+    Query(sending): Query<Sending>,
+    request: Request,
+) -> Result<impl IntoResponse, ApiError> {
     let has_key = body::key_of(&request).is_some();
     let parse =
         move |bytes: &[u8]| if has_key { parse::json_with_optional_times(bytes) } else { parse::json(bytes, None) };
-    let (batch, account) = body::read_batch(&api, request, parse).await?;
+    let (mut batch, account) = body::read_batch(&api, request, parse).await?;
+    batch.brought_by = sending.rescued.then_some(Origin::Rescued);
     log_batch(&api, batch, account).await
 }
 

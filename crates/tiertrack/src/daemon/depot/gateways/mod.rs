@@ -193,7 +193,7 @@ fn ingest_all_but(
     refused: &Refused,
     request: Option<(&[KeyedRequest], bool)>,
 ) -> Result<Receipt, IntakeError> {
-    let origin = if batch.is_from_broker { Origin::Broker } else { Origin::Gateway };
+    let origin = batch.brought_by.unwrap_or(Origin::Gateway);
     let mut ingest = |items: &mut dyn Iterator<Item = _>| match request {
         Some(request) => depot.ingest_request(now, request, items, batch.is_divisible),
         None => depot.ingest_from(now, origin, items, batch.is_divisible),

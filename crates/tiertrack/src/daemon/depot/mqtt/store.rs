@@ -306,7 +306,7 @@ impl Store {
 
 /// Logs a batch, in parts if it is too wide for one. Returns the items that were rejected.
 pub async fn log(task: &Handle, mut batch: Batch) -> Result<Vec<(usize, String)>, IntakeError> {
-    (batch.is_divisible, batch.is_from_broker) = (true, true);
+    (batch.is_divisible, batch.brought_by) = (true, Some(tiertrack_depot::Origin::Broker));
     let (mut rejected, mut done) = (Vec::new(), 0);
     loop {
         let receipt = match task.ingest(batch.clone(), ()).await {

@@ -132,7 +132,8 @@ pub struct Batch {
     pub lacks_strangers: bool,
     /// If it is too wide, the rest is left for its sender to offer again, and is not rejected.
     pub is_divisible: bool,
-    pub is_from_broker: bool,
+    /// Unless it is a gateway's.
+    pub brought_by: Option<tiertrack_depot::Origin>,
     pub key: Option<RequestKey>,
     /// A mapping found its times, and may find others once it has been edited.
     pub is_mapped: bool,
