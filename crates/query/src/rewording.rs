@@ -57,19 +57,26 @@ impl Catalog {
     /// Gives a rule new words, a new unit and a new severity, if it would find the same. Otherwise it changes nothing.
     pub fn reword_rule(&mut self, name: &str, text: &RuleText) -> Option<RuleId> {
         let (new, (id, old)) = (ExcursionRule::compile(name, text, &self.schema).ok()?, self.rules.named(name)?);
-        let explains_alike = match (&old.unless, &new.unless) {
+        if old.terms.held_for != new.terms.held_for || !old.has_the_runs_of(&new) {
+            return None;
+        }
+        self.version += Version::from(old.text != new.text);
+        self.rules.by_id.entry(id).and_modify(|old| old.text = new.text);
+        Some(id)
+    }
+}
+
+impl ExcursionRule {
+    /// Whether they find the same runs and explain them alike, so that at most their `for` differs.
+    pub fn has_the_runs_of(&self, other: &ExcursionRule) -> bool {
+        let explains_alike = match (&self.unless, &other.unless) {
             (Some(old), Some(new)) => {
                 (old.same, old.grace, old.at_most) == (new.same, new.grace, new.at_most)
                     && agree(&old.condition, &new.condition)
             }
             (old, new) => old == new,
         };
-        if old.terms.held_for != new.terms.held_for || !explains_alike || !agree(&old.condition, &new.condition) {
-            return None;
-        }
-        self.version += Version::from(old.text != new.text);
-        self.rules.by_id.entry(id).and_modify(|old| old.text = new.text);
-        Some(id)
+        explains_alike && self.pinned.is_none() && other.pinned.is_none() && agree(&self.condition, &other.condition)
     }
 }
 

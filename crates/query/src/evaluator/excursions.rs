@@ -99,6 +99,16 @@ impl Stage {
         }
         .filter(|&until| start <= until)
     }
+
+    /// What news of a spell means for excursions under earlier versions of its rule, which nobody follows any more. It can only take an
+    /// explanation away. An event for a single start is of the rule's own run.
+    pub fn for_earlier_versions(self) -> Option<Stage> {
+        match self {
+            Stage::Explained { from, to, until } if from < to => Some(Stage::ExplainedAtMost { from, to, until }),
+            Stage::ExplainedAtMost { .. } => Some(self),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -177,7 +177,7 @@ pub struct ExcursionRecord {
     /// By sensor, the notes that were made at depots on runs that are not listed.
     #[serde(default)]
     unmatched_notes: Shared<BTreeMap<String, Vec<(DepotId, DepotNote)>>>,
-    /// For each rule that has listed any, a digest of all that it says but its length. Rules that share one have the same runs.
+    /// For each rule that has listed any or yet may, a digest of all that it says but its length. Rules that share one have the same runs.
     #[serde(default)]
     conditions: Shared<BTreeMap<RuleId, u64>>,
     /// What each retired depot had open when it was let go.
@@ -372,7 +372,6 @@ impl State {
         let predicate = self.catalog.predicate_of(rule, id.depot, id.sensor);
         let limit = predicate.limit_passed_by(extremes.max).or(predicate.limit_passed_by(extremes.min));
         record.rules.entry(id.rule).or_insert_with(|| self.catalog.rules.ids.caption(rule));
-        record.note_condition(id.rule, rule);
         let ordinal = namesakes.into_iter().map(|id| record.next_ordinal(id)).max().unwrap_or(0);
         record.begin(id, Excursion { extremes, limit, listed_at, ordinal, broke_at, ..Excursion::default() });
         record.raise_alert(&self.catalog, id);
@@ -388,7 +387,7 @@ impl State {
         let owes = |id: DepotId, terms| {
             !depots[id as usize].reported.cursor.is_past_end_of(terms) && (has_left(id) || may_have(id, terms))
         };
-        self.catalog.rules.all().for_each(|(id, rule)| self.excursions.note_condition(id, rule));
+        self.excursions.note_conditions(&self.catalog);
         let before = self.catalog.rules.clone();
         self.catalog.retire_rules(owes, has_left);
         self.keep_reaches(&before);

@@ -4,7 +4,7 @@
 //! Anything else may be another breach, which must page, so it is listed by itself.
 
 use tiertrack_protocol::signing::hash_of;
-use tiertrack_query::{ExcursionRule, RuleId, RunEnd};
+use tiertrack_query::{Catalog, ExcursionRule, RuleId, RunEnd};
 
 use super::merging::Run;
 use super::{ExcursionId, ExcursionRecord};
@@ -17,18 +17,24 @@ fn condition_of(rule: &ExcursionRule) -> u64 {
 }
 
 impl ExcursionRecord {
-    /// Call while the catalog still has the rule.
-    pub(super) fn note_condition(&mut self, id: RuleId, rule: &ExcursionRule) {
-        if self.rules.contains_key(&id) && !self.conditions.contains_key(&id) {
-            self.conditions.insert(id, condition_of(rule));
+    /// Call at each change of rules, while the catalog still has the one that was replaced. A rule that has its runs takes over its digest,
+    /// however either is worded.
+    pub(super) fn note_conditions(&mut self, catalog: &Catalog) {
+        self.conditions.retain(|id, _| self.rules.contains_key(id) || catalog.rules.get(*id).is_some());
+        for (id, rule) in catalog.rules.all() {
+            if !self.conditions.contains_key(&id) {
+                let mut alike = catalog.rules.all().filter(|it| it.1.name == rule.name && it.1.has_the_runs_of(rule));
+                let digest = alike.find_map(|it| self.conditions.get(&it.0).copied());
+                self.conditions.insert(id, digest.unwrap_or_else(|| condition_of(rule)));
+            }
         }
     }
 }
 
 impl State {
-    /// The other versions of a rule that differ from it only in their `for`, and have listed something.
+    /// The other versions of a rule that differ from it only in their `for`.
     pub(super) fn rules_like(&self, id: RuleId) -> Vec<RuleId> {
-        let condition = self.catalog.rules.get(id).map(condition_of);
+        let condition = self.excursions.conditions.get(&id).copied();
         let alike = self.excursions.conditions.iter().filter(|it| *it.0 != id && Some(*it.1) == condition);
         alike.map(|it| *it.0).collect()
     }

@@ -4,7 +4,7 @@
 //! cut off in a defrost cannot hide a unit that stays warm.
 
 use tiertrack_protocol::timing::STALE_AFTER;
-use tiertrack_query::{ExcursionEvent, Extremes, Relabels, RunEnd, Stage, Time, lasted_to};
+use tiertrack_query::{ExcursionEvent, Extremes, Relabels, RuleId, RunEnd, Stage, Time, lasted_to};
 
 use super::merging::Run;
 use super::{ExcursionId, Report};
@@ -20,10 +20,19 @@ impl State {
         let run = Run { id, numbers, end: RunEnd::Open, extremes: Extremes::default(), broke_at };
         // Its rule may just have moved the start of an excursion that an earlier version listed.
         let alike = if from == to && !self.is_as_release_0_4 { self.rules_like(rule) } else { Vec::new() };
+        let earlier = Vec::from_iter(
+            self.ended_versions(rule, report).filter_map(|it| Some((it, stage.for_earlier_versions()?))),
+        );
         let record = &mut *self.excursions;
         let widened = numbers.iter().flat_map(|&sensor| record.widened_to(ExcursionId { sensor, ..id }));
         let widened = Vec::from_iter(widened.filter(|(id, it)| alike.contains(&id.rule) && !it.is_cut).map(|it| it.0));
-        for id in record.overlapping(run, to + 1).into_iter().chain(widened) {
+        let listed = earlier.into_iter().chain([(rule, stage)]).flat_map(|(rule, stage)| {
+            record
+                .overlapping(Run { id: ExcursionId { rule, ..id }, ..run }, to + 1)
+                .into_iter()
+                .map(move |id| (id, stage))
+        });
+        for (id, stage) in Vec::from_iter(listed.chain(widened.into_iter().map(|id| (id, stage)))) {
             if let Some(mut extent) = record.get(id).map(|it| it.extent(id)).filter(|it| from <= it.start) {
                 extent.explain(stage);
                 record.reshape(id, extent);
@@ -34,6 +43,13 @@ impl State {
             let ended = ended.iter_mut().filter(is_own).map(|it| &mut it.1);
             ended.chain(record.repeats.get_mut(&(depot, sensor, rule))).for_each(|it| it.explain(stage));
         }
+    }
+
+    /// The earlier versions of a rule that have listed something, and that a report's depot no longer follows.
+    fn ended_versions(&self, rule: RuleId, Report { before, .. }: Report) -> impl Iterator<Item = RuleId> {
+        let name = self.catalog.rules.get(rule).filter(|_| !self.is_as_release_0_4).map(|it| &it.name);
+        let versions = self.excursions.rules.range(..rule).filter(move |it| Some(&it.1.name) == name).map(|it| *it.0);
+        versions.filter(move |&id| self.catalog.rules.get(id).is_none_or(|it| before.is_past_end_of(it.terms)))
     }
 
     pub(super) fn take_upload(

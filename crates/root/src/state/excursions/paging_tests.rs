@@ -416,3 +416,48 @@ proptest! {
         prop_assert!(pages.iter().all(|&it| story.could_page(it) || it >= story.warm.end), "{pages:?}");
     }
 }
+
+/// Puts a rule with an `unless`, and has both depots report past the end of the last.
+fn edit(state: &mut State, second: Time, when: &str, held_for: &str) {
+    let unless = UnlessText { when: "value = 1".into(), same: "depot".into(), grace: None, at_most: None };
+    let text = RuleText { when: when.into(), held_for: held_for.into(), unless: Some(unless), ..RuleText::default() };
+    change(state, second, Change::PutRule { name: "r".into(), text });
+    [0, 1].into_iter().for_each(|depot| report(state, depot, second + 5, &[]));
+}
+
+#[test]
+fn readings_that_refute_an_explanation_page_though_its_rule_has_been_edited() {
+    for (when, held_for, until, pages) in
+        [("value > 8", "6s", 45, 1), ("value > 7", "5s", 45, 1), ("value > 8", "6s", 65, 0)]
+    {
+        let (mut state, start) = (founded(), at(40));
+        edit(&mut state, 1, "value > 8", "5s");
+        let stages = [
+            Stage::Found { start, end: RunEnd::At(at(60)) },
+            Stage::Explained { from: start, to: start, until: at(900) },
+        ];
+        report(&mut state, 0, 70, &stages.map(|it| ExcursionEvent { rule: 1, ..event(65, it) }));
+        edit(&mut state, 80, when, held_for);
+        let upload = Stage::Explained { from: at(30), to: at(70), until: at(until) };
+        report(&mut state, 0, 100, &[ExcursionEvent { rule: 2, ..event(100, upload) }]);
+        assert_eq!(state.pages().owed(at(100)).count(), pages, "{when} for {held_for}, until {until}");
+    }
+}
+
+#[test]
+fn a_late_reading_widens_an_excursion_though_its_rule_was_reworded_as_well_as_given_another_for() {
+    let (old, new) = ("value > 8", "(value>8)");
+    for edits in [[(new, "5s"), (new, "6s")], [(old, "6s"), (new, "6s")], [(old, "5s"), (new, "6s")]] {
+        let found = |rule, second, start| ExcursionEvent {
+            rule,
+            ..event(second, Stage::Found { start: at(start), end: RunEnd::At(at(60)) })
+        };
+        let mut state = founded();
+        edit(&mut state, 1, old, "5s");
+        report(&mut state, 0, 70, &[found(1, 65, 40)]);
+        edits.into_iter().zip([80, 90]).for_each(|((when, held_for), second)| edit(&mut state, second, when, held_for));
+        report(&mut state, 0, 110, &[found(2, 105, 35)]);
+        let starts = state.excursions.newest_first(None, false).map(|(id, it)| it.start(id));
+        assert_eq!(Vec::from_iter(starts), [at(35)], "{edits:?}");
+    }
+}
