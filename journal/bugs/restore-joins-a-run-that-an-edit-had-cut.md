@@ -10,7 +10,7 @@ So the list depended on how the log was cut into reports.
 **Fix.** Within a report, what a rule found while it was in force is taken before what its replacement finds. Repeats are listed in the order of the edits, too.
 So an outage now gives the same two excursions as a linked depot has, where it gave one. `a_run_has_the_roots_ids_when_its_rule_is_changed_with_or_without_an_uplink` demanded that one, and now demands two in both cases.
 
-Keeping the outage's single excursion would need the history to say how far each depot was covered at each edit.
+Going by how far the depot was covered at the edit would have kept the outage's single excursion. But this run was confirmed a few milliseconds before the edit, and covered only after it.
 
 **Tests.** `a_run_that_a_rule_confirmed_while_in_force_is_listed_under_it_whatever_its_replacement_finds_sooner` and `a_run_that_outlasts_two_edits_and_ends_in_one_report_has_its_ids_in_the_order_of_the_edits`.
 
