@@ -182,9 +182,18 @@ impl<L: Log> Depot<L> {
 
     /// The hole before a break was never trimmed, and may never have been copied or archived. So the retention says nothing of it.
     fn is_worth_refilling(&self, now: Now, gap: &Gap) -> bool {
-        let is_before_break = self.log.tip().facts.broke.is_some_and(|it| it.logged_at == gap.to + 1);
-        let age = if is_before_break { REFILLED } else { REFILLED.min(self.retention) };
+        let age = if self.is_before_break(gap) { REFILLED } else { REFILLED.min(self.retention) };
         gap.to >= self.clock.at(now).saturating_sub(age)
+    }
+
+    fn is_before_break(&self, gap: &Gap) -> bool {
+        self.log.tip().facts.broke.is_some_and(|it| it.logged_at == gap.to + 1)
+    }
+
+    /// The end of such a hole, while it is still shown and sought. To trim past that would make it pass for trimmed.
+    pub(super) fn hole_to_keep_apart(&self, now: Now) -> Option<Time> {
+        let mut gaps = self.log.gaps().into_iter();
+        gaps.find(|gap| self.is_before_break(gap) && self.is_worth_refilling(now, gap)).map(|gap| gap.to)
     }
 
     fn fill(&mut self, base: &Base, mut batches: Vec<Batch>) -> io::Result<bool> {
@@ -231,7 +240,11 @@ impl<L: Log> Depot<L> {
                 ControlFlow::Continue(())
             })?;
         }
-        records.extend(still_pending(batches).into_iter().flat_map(|batch| batch.others));
+        let pending = Vec::from_iter(still_pending(batches).into_iter().flat_map(|batch| batch.others));
+        // The rest are in the hole, and had no log time of their own to be missed at.
+        records
+            .extend((pending.len() < cursor.pending as usize).then_some(Record::Lost { from: time + 1, to: time + 1 }));
+        records.extend(pending);
         Ok(Switch { shared, base, fetched: Vec::new(), sealed: time, records })
     }
 }

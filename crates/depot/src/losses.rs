@@ -32,10 +32,24 @@ impl<L: Log> Depot<L> {
         self.follow_new_line(self.known_cuts.iter().fold(self.sealed, |sealed, cut| sealed.max(cut.to)));
     }
 
-    /// The log times that are missing from the line. An open cut has no end.
-    pub(super) fn damage(&self) -> Vec<LostRange> {
-        let cuts = self.log.cuts().into_iter().map(|cut| (cut.after + 1, if cut.is_open { Time::MAX } else { cut.to }));
-        self.log.gaps().into_iter().map(|gap| (gap.after + 1, gap.to)).chain(cuts).collect()
+    /// The log times that are missing from the line. A cut explains no more than would be listed as lost for it.
+    pub(super) fn damage(&self, now: Now) -> io::Result<Vec<LostRange>> {
+        let cuts = self.log.cuts().into_iter().map(|cut| Ok((cut.after + 1, self.end_of(now, cut)?)));
+        self.log.gaps().into_iter().map(|gap| Ok((gap.after + 1, gap.to))).chain(cuts).collect()
+    }
+
+    /// Whether damage may have taken readings that only this disk had, at log times which another disk's line has covered. That line has
+    /// this `end` at `time`, and is the same as this one up to `shared`.
+    pub(super) fn has_lost_its_own(&self, now: Now, shared: Time, end: &Tip, time: Time) -> io::Result<bool> {
+        let marks = self.boot_ends_of(end);
+        let is_covered = |gap: &Gap| marks.iter().any(|it| it.boot == gap.end.boot && it.count >= gap.end.count);
+        // What was trimmed had counted, perhaps more boots ago than a log remembers.
+        let harmless = Vec::from_iter(self.log.gaps().into_iter().filter(|gap| gap.after < 0 || is_covered(gap)));
+        Ok(self.damage(now)?.into_iter().any(|(from, to)| {
+            from.max(shared + 1) <= to.min(time)
+                && harmless.iter().all(|gap| (gap.after + 1, gap.to) != (from, to))
+                && end.facts.lost.iter().all(|listed| listed.1 != to)
+        }))
     }
 
     pub(super) fn has_open_cut(&self) -> bool {

@@ -78,7 +78,7 @@ impl<L: Log> Depot<L> {
             return self.rebuild(now, cursor);
         };
         let shared = self.shared_with(&base.tip)?;
-        let damage = Vec::from_iter(self.damage().into_iter().filter(|range| range.1 > shared));
+        let damage = Vec::from_iter(self.damage(now)?.into_iter().filter(|range| range.1 > shared));
         let is_damaged = |time: Time| damage.iter().any(|range| range.0 <= time && time <= range.1);
         // A disk that has logged the last covered record needs no alarm for being another.
         let is_same_disk = match batches.last().map(|batch| batch.logged_at).or(base.tip.last_logged_at()) {
@@ -92,18 +92,28 @@ impl<L: Log> Depot<L> {
         // Damage can hide whether this disk made the cursor. It did not, if it was logging something else by then.
         let is_same_disk =
             is_same_disk && (damage.is_empty() || !self.has_logged_besides(&batches, base.time.max(shared), time)?);
-        let mut records = self.losses_after(now, time)?;
+        let (mut records, mut end) = (self.losses_after(now, time)?, Base { totals: None, ..base.clone() });
+        end.advance(&batches)?;
+        // No covered time can be listed as lost. Those readings would have been logged again at the next.
+        let lists_next = matches!(records.first(), Some(&Record::Lost { from, .. }) if from == time + 1);
+        if !is_same_disk && !lists_next && self.has_lost_its_own(now, shared, &end.tip, time)? {
+            records.insert(0, Record::Lost { from: time + 1, to: time + 1 });
+        }
         records.extend((!is_same_disk).then_some(Record::Reset { at: time, noticed_at: self.clock.at(now) }));
         self.rebase(Switch { shared, base: Some(base), fetched: batches, sealed: time, records }, cursor)?;
         Ok(Rebuilding::Done)
     }
 
+    /// The last mark of each boot in the covered line that has this tip.
+    pub(super) fn boot_ends_of(&self, tip: &Tip) -> Vec<Mark> {
+        // A break forgets the boots before it, but the root has kept their ends.
+        let forgotten = self.holes.boot_ends.iter().filter(|end| end.count < count_at_break(tip));
+        tip.facts.boot_ends.iter().chain([&tip.mark]).chain(forgotten).copied().collect()
+    }
+
     /// The log time up to which this line is the start of the one that has this tip.
     pub(super) fn shared_with(&self, tip: &Tip) -> io::Result<Time> {
-        let mut marks = [&tip.facts.boot_ends[..], &[tip.mark]].concat();
-        // A break forgets the boots before it, but the root has kept their ends.
-        let hole_end = tip.facts.broke.map_or(0, |_| marks[0].count);
-        marks.extend(self.holes.boot_ends.iter().filter(|end| end.count < hole_end));
+        let (marks, hole_end) = (self.boot_ends_of(tip), count_at_break(tip));
         let own = self.log.last_mark_of(&Vec::from_iter(marks.iter().map(|mark| mark.boot)))?;
         let Some((own, end)) = own.and_then(|own| Some((own, *marks.iter().find(|end| end.boot == own.boot)?))) else {
             return Ok(-1);
@@ -179,6 +189,11 @@ impl<L: Log> Depot<L> {
         (self.dead_end, self.has_logged_heard) = (None, false);
         self.begin_offering(promised);
     }
+}
+
+/// Zero if it has had none.
+fn count_at_break(tip: &Tip) -> u64 {
+    tip.facts.broke.map_or(0, |_| tip.facts.boot_ends.first().unwrap_or(&tip.mark).count)
 }
 
 /// At least one. A break logs again all that is pending, which can be more than one batch of the log holds.

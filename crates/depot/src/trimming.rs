@@ -111,7 +111,8 @@ impl<L: Log> Depot<L> {
         // A gap's newest reading is all that is known of it, so trimming past one would make more of the log look as new.
         let reaching = log.gaps().into_iter().filter(|gap| gap.newest >= expired).map(|gap| gap.after);
         let expired = reaching.fold(expired.min(log.before(expired)), Time::min);
-        let expired = self.before_pending(expired);
+        let hole = self.hole_to_keep_apart(now).filter(|_| !is_full && !log.is_short_of_room());
+        let expired = self.before_pending(hole.map_or(expired, |end| end.min(expired)));
         // A query that wants a dead sensor's last readings must then fetch them, so they stay while there is room.
         let evaluator = &match is_full || log.is_short_of_room() {
             true => evaluator.without_long_silent(log, cursor.fleet, expired, self.longest_for)?,

@@ -50,11 +50,6 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         issue: "a-row-that-covers-none-of-a-restored-depot-can-include-some-of-it",
     },
     ExpectedFailure {
-        seed: 1347,
-        kind: "pending readings are not shown",
-        issue: "a-moved-sensors-pending-reading-can-vanish-with-its-new-depots-disk",
-    },
-    ExpectedFailure {
         seed: 1706,
         kind: "a row is not current",
         issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",

@@ -55,7 +55,9 @@ pub fn play(path: &Path, timings: u64, trace: bool) -> Result<bool> {
     let mut kept = Kept::read(path)?;
     let Some(violation) = kept.fail_again(timings, trace) else {
         println!("{} no longer fails so, in {timings} timings", path.display());
-        return Ok(true);
+        let other = trial::run(&kept.plan, false).err();
+        other.iter().for_each(|it| println!("{} fails in another way: {}", path.display(), it.details));
+        return Ok(other.is_none());
     };
     println!("{}\n{} fails: {}", kept.plan, path.display(), violation.details);
     kept.write(path).map(|()| false)

@@ -5,10 +5,11 @@
 
 use anyhow::{Result, bail, ensure};
 use foldhash::{HashMap, HashSet};
-use tiertrack_query::{Doubt, Mark, Time};
+use tiertrack_query::{Doubt, Mark, Reading, Time};
 
 use super::ledger::{Key, Ledger};
 use super::roster::Node;
+use super::truth::Written;
 use super::world::World;
 
 /// The readings that one of a depot's disks was the first to write.
@@ -56,8 +57,7 @@ impl World {
         }
         for depot in self.oracle.roster.working_depots() {
             let (holdings, truth) = (&self.sites[depot].holdings, &self.oracle.truths[depot]);
-            let is_shown =
-                |logged_at| truth.is_listed_as_lost(logged_at) || !truth.resets.is_empty() && truth.takeovers > 1;
+            let is_shown = |logged_at| truth.lists_destroyed(logged_at);
             let hidden = holdings.destroyed.iter().find(|it| !is_accounted_for(ledger, it.0) && !is_shown(it.1));
             ensure!(
                 hidden.is_none(),
@@ -107,7 +107,19 @@ impl World {
 
     /// What is still pending must be shown, and must be so for a fault that has no cure.
     fn check_pending(&self) -> Result<()> {
-        let (pending, roster) = (self.oracle.ledger.pending(), &self.oracle.roster);
+        let (mut pending, roster) = (self.oracle.ledger.pending(), &self.oracle.roster);
+        // One that no disk holds any more cannot be shown as pending. Its loss must be.
+        for (depot, truth) in self.oracle.truths.iter().enumerate() {
+            let listed = truth.pending_in_holes().filter(|it| truth.is_listed_as_lost(it.1));
+            let key = |it: Reading| Some((roster.depots[depot].sensors.get(usize::from(it.sensor))?.id, it.time));
+            let mut gone = HashSet::from_iter(listed.filter_map(|it| key(it.0)));
+            if !gone.is_empty() && self.newest_in_lasting_hole(depot)?.is_some() {
+                let held = Written::held_by(self.sites[depot].log())?.into_iter();
+                let held = held.filter_map(|(boot, count)| truth.events.written.get(Mark { count, boot })?.reading());
+                held.filter_map(key).for_each(|key| _ = gone.remove(&key));
+                pending.retain(|it| !gone.contains(&it.0));
+            }
+        }
         let shown: usize = self.shown.0.sources.iter().chain(&self.shown.0.retired).map(|it| it.pending as usize).sum();
         ensure!(shown >= pending.len(), "pending readings are not shown: {shown} are, of {pending:?}");
         if shown == 0 {

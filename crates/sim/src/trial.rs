@@ -145,12 +145,21 @@ pub fn come_to_rest(world: &mut World) -> Result<()> {
 }
 
 /// Lets time pass until `check` has no complaint. Fails with its last, if that takes too long.
+///
+/// A backlog has no deadline, but must keep half of the limit in use. So the time starts again whenever one does, and gets further than ever.
 pub fn wait_for(world: &mut World, check: impl Fn(&mut World) -> Result<()>) -> Result<()> {
-    let (began_at, mut throttled_at) = (world.now, world.now);
+    let (mut began_at, mut throttled_at) = (world.now, world.now);
+    let mut staged = vec![0; world.control.state.catalog().depots.len()];
     loop {
         let throttled = world.throttled_snapshots;
         world.run_for(4000)?;
         throttled_at = if world.throttled_snapshots > throttled { world.now } else { throttled_at };
+        for (depot, most) in (0..).zip(&mut staged) {
+            let items = world.control.state.staged_items(depot);
+            if items > *most && world.ingress.excuses_backlog(world.now) {
+                (*most, began_at, throttled_at) = (items, world.now, world.now);
+            }
+        }
         // A quiet depot takes one report to learn that the last is confirmed, and another to act on that.
         let leeway = 2 * world.oracle.roster.most_leeway();
         let may_wait = world.now < (began_at + REST_WITHIN).min(throttled_at + UNTHROTTLED_REST_WITHIN) + leeway;

@@ -300,6 +300,37 @@ impl DepotTruth {
         Ok(())
     }
 
+    /// The log times that are the first after one at which a log says that it went on from another disk's.
+    fn after_resets(&self) -> impl Iterator<Item = Time> {
+        self.events
+            .written
+            .lines()
+            .filter_map(|it| if let Err(Record::Reset { at, .. }) = it.record { Some(at + 1) } else { None })
+    }
+
+    /// No covered time can be listed. So a reading that was destroyed at one which another disk has covered is listed at the next.
+    pub fn lists_destroyed(&self, logged_at: Time) -> bool {
+        self.is_listed_as_lost(logged_at) || self.after_resets().any(|at| at > logged_at && self.is_listed_as_lost(at))
+    }
+
+    /// The pending readings that the plan had taken from the depot before a break, each with the first log time after that break.
+    pub fn pending_in_holes(&self) -> impl Iterator<Item = (Reading, Time)> {
+        self.breaks.iter().flat_map(|&(end, _)| {
+            let covered =
+                self.log.iter().take_while(move |it| it.0 <= end).filter_map(|it| self.events.written.get(it.1));
+            covered.filter(|it| it.was_taken_away || self.events.was_cloned).filter_map(move |it| match it.record {
+                Err(Record::Pending { reading, .. }) => Some((reading, end + 2)),
+                _ => None,
+            })
+        })
+    }
+
+    /// Whether this millisecond may be listed for either of those.
+    fn may_stand_for_earlier_loss(&self, time: Time) -> bool {
+        self.events.damage.iter().any(|gap| gap.after < time) && self.after_resets().any(|at| at == time)
+            || self.pending_in_holes().any(|it| it.1 == time)
+    }
+
     /// A range may be listed only where a log was really destroyed, and may take in no reading that was spared.
     fn follow_losses(&mut self, source: &Source) -> Result<()> {
         ensure!(
@@ -310,6 +341,9 @@ impl DepotTruth {
         let Events { written, damage, trimmed_to, roots_were_restored, out_of_reach, .. } = &self.events;
         let trimmed_to = trimmed_to.filter(|_| *roots_were_restored);
         for &(from, to) in source.lost.iter().filter(|range| !self.lost.contains(range)) {
+            if from == to && self.may_stand_for_earlier_loss(from) {
+                continue;
+            }
             let has_cause = out_of_reach.iter().any(|it| it.0 <= to && from <= it.1)
                 || damage.iter().any(|gap| gap.after < to && from <= gap.to);
             // A clone may have logged in the same times, and knows nothing of this.

@@ -5,6 +5,7 @@
 //!
 //! Branches come before anything else is logged or sealed, even after a crash, or their log times would be taken. Strays hold nothing up.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
@@ -52,6 +53,8 @@ pub(super) struct Offering {
     queue: Queue,
     /// The one that the queue was filled from.
     branch: Option<u64>,
+    /// The first log time of each branch that has been looked at.
+    starts: BTreeMap<u64, Option<Time>>,
     /// Receipts have had log times up to this, so no new reading may.
     pub promised: Time,
 }
@@ -84,7 +87,12 @@ impl<L: Log> Depot<L> {
         let of_earlier_boot = self.log.tip().last_logged_at().filter(|_| self.log.tip().mark.boot != self.boot);
         let sealed = self.log.last_time().map(|last| last - 1).max(of_earlier_boot);
         (self.sealed, self.unwritten_seal) = (sealed.unwrap_or(-1), None);
-        self.enter(Standing::Offering(Offering { queue: Queue::default(), branch: None, promised }));
+        self.enter(Standing::Offering(Offering {
+            queue: Queue::default(),
+            branch: None,
+            starts: BTreeMap::new(),
+            promised,
+        }));
     }
 
     /// A hole can put years of an old image in doubt, which is more than can be kept pending. The rest waits on the disk for room.
@@ -165,7 +173,19 @@ impl<L: Log> Depot<L> {
         let Standing::Offering(offering) = &mut self.standing else { return Ok(false) };
         offering.branch.map_or(Ok(()), |done| self.log.mark_offered(done))?;
         offering.branch = None;
-        if let Some(next) = self.log.branches().into_iter().find(|id| !self.postponed_branches.contains(id)) {
+        let mut waiting = self.log.branches();
+        waiting.retain(|id| !self.postponed_branches.contains(id));
+        // One that is offered again may begin after those that were left since. If it went first, they would lose their log times and fleets.
+        for &id in waiting.iter().filter(|_| waiting.len() > 1) {
+            if let Entry::Vacant(start) = offering.starts.entry(id) {
+                let batches = self.log.branch(id)?;
+                start.insert(batches.first().map(|batch| batch.logged_at));
+                if batches.len() >= SLICE.0 || batches.iter().map(Batch::len).sum::<usize>() >= SLICE.1 {
+                    return Ok(false);
+                }
+            }
+        }
+        if let Some(next) = waiting.into_iter().min_by_key(|id| offering.starts.get(id).copied()) {
             let batches = self.log.branch(next)?;
             let in_doubt_to = self.log.gaps().iter().map(|gap| gap.newest).max();
             let is_crowded = self.log.tip().facts.pending.count() as usize >= MOST_PENDING / 2;
@@ -223,7 +243,7 @@ impl<L: Log> Depot<L> {
         let cuts = self.known_cuts.iter().filter(|_| logged_at != own_time);
         let logged_at = cuts.fold(logged_at, |at, cut| if cut.after < at { at.max(cut.to + 1) } else { at });
         // Nothing that counts may be in a range that is listed as lost.
-        let lost = self.log.tip().facts.lost.iter().filter(|it| it.1 <= self.clock.at(now).max(own_time));
+        let lost = self.log.tip().facts.lost.iter().filter(|it| it.1 <= self.clock.at(now).max(own_time).max(free));
         let logged_at = lost.fold(logged_at, |at, it| if it.0 <= at { at.max(it.1 + 1) } else { at });
         self.log_requests_again(logged_at, &mut queue.requests, &readings)?;
         let before = self.log.tip().mark.count;

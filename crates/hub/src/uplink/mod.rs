@@ -433,7 +433,10 @@ impl Uplink {
         self.close_where(clock, out, |link| has_waited && Some(link.conn) == active && link.delay() > 2 * GIVE_UP);
         // A root that goes on having budget to spare and granting none does not hear this hub, though the hub hears it.
         let blocked_at = self.blocked_at.filter(|_| has_waited).unwrap_or(Mono::NEVER);
-        let is_unheard = |link: &RootLink| link.heard_at.saturating_since(link.served_at.max(blocked_at)) >= GIVE_UP;
+        let is_unheard = |link: &RootLink| {
+            link.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.has_spare)
+                && link.heard_at.saturating_since(link.served_at.max(blocked_at)) >= GIVE_UP
+        };
         self.close_where(clock, out, |link| Some(link.conn) == active && is_unheard(link));
         self.blocked_at = self.blocked_at.or(Some(clock)).filter(|_| self.is_blocked());
 

@@ -39,6 +39,8 @@ pub(super) struct Chains {
     to: Option<Time>,
     /// The length of the next stretch.
     reach: Millis,
+    /// By the first number of its stay, where the gap ends whose late readings have ended a chain.
+    blinded: BTreeMap<SensorNo, Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -70,7 +72,14 @@ impl Chains {
             chains.resize(chains.len().max(usize::from(stay[0]) + 1), None);
             chains[usize::from(stay[0])] = Some(chain).filter(|it| !it.heads.is_empty());
         }
-        Chains { floor, relabels: relabels.clone(), to: next_to_read(&chains), chains, reach: FIRST_REACH }
+        let (to, blinded) = (next_to_read(&chains), BTreeMap::new());
+        Chains { floor, relabels: relabels.clone(), to, chains, reach: FIRST_REACH, blinded }
+    }
+
+    /// What to call [`crate::gone`], for a reading that was visited without its `previous`. That may be a late one, in a gap after it.
+    pub fn gone_for(&self, reading: Numbered) -> Time {
+        let blind_to = self.blinded.get(&self.relabels.stay(&reading.sensor)[0]);
+        blind_to.map_or(reading.logged_at, |&to| to.max(reading.logged_at))
     }
 
     pub fn is_done(&self) -> bool {
@@ -117,6 +126,7 @@ impl Chains {
         }
         for chain in &mut self.chains {
             if let Some(chain) = chain.take_if(|chain| chain.head().logged_at > after) {
+                self.blinded.extend(chain.blind_to.map(|to| (relabels.stay(&chain.head().sensor)[0], to)));
                 visit(chain.head(), None);
             }
         }

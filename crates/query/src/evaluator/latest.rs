@@ -44,8 +44,11 @@ pub(super) struct LatestSearch {
     searching: Vec<bool>,
     /// By sensor.
     lacks_previous: Vec<bool>,
-    /// The log time of a reading that was needed, and is gone.
-    missing: Option<Time>,
+    /// A reading whose `previous` was needed, and is gone.
+    missing: Option<Numbered>,
+    /// The log time that the search is for, and the fleet that was in force then.
+    time: Time,
+    fleet: Version,
     chains: Chains,
 }
 
@@ -79,7 +82,8 @@ impl LatestSearch {
         });
         let chains = Chains::new((&plan.relabels, floor), (&last, &late), wanted.map(|it| it.0));
         let found = Latest { last, previous, runs, late };
-        Ok(LatestSearch { found, searching, lacks_previous, missing: None, chains })
+        let fleet = log.tip().facts.fleet_at(time).unwrap_or(plan.layout.fleet);
+        Ok(LatestSearch { found, searching, lacks_previous, missing: None, time, fleet, chains })
     }
 
     pub fn is_done(&self) -> bool {
@@ -88,8 +92,15 @@ impl LatestSearch {
 
     /// As [`Chains::follow`].
     pub fn step(&mut self, log: &dyn Log, plan: &Plan, aim: u64) -> io::Result<u64> {
-        let LatestSearch { found: Latest { last, previous, runs, .. }, searching, lacks_previous, missing, chains } =
-            self;
+        let LatestSearch {
+            found: Latest { last, previous, runs, .. },
+            searching,
+            lacks_previous,
+            missing,
+            time,
+            fleet,
+            chains,
+        } = self;
         chains.follow(log, aim, |reading: Numbered, before: Option<Option<Logged>>| {
             let (sensor, stay) = (reading.sensor, plan.relabels.stay(&reading.sensor));
             let last = plan.relabels.newest(sensor, last).expect("a chain starts at its stay's newest reading").logged;
@@ -108,11 +119,11 @@ impl LatestSearch {
                 }
                 go_on |= searching[index];
             }
-            // Trimming keeps nothing for a retired sensor, which no longer counts.
+            // Trimming keeps nothing for a retired sensor, which no longer counts. Restored roots may ask for a time at which it still did.
             let is_trimmed = || log.gaps().first().is_some_and(|gap| gap.after < 0 && gap.holds(reading.logged_at));
-            let is_retired = stay.iter().all(|&no| plan.layout.sensors[usize::from(no)].retired.is_some());
+            let is_retired = stay.iter().all(|&no| plan.layout.is_over(no, *fleet, *time));
             if before.is_none() && (go_on || needs_previous) && !(is_retired && is_trimmed()) {
-                *missing = Some(reading.logged_at);
+                *missing = Some(reading);
             }
             go_on
         })
@@ -120,7 +131,7 @@ impl LatestSearch {
 
     /// Call once it is done.
     pub fn finish(self) -> io::Result<Latest> {
-        self.missing.map_or(Ok(self.found), |time| Err(gone(time)))
+        self.missing.map_or(Ok(self.found), |reading| Err(gone(self.chains.gone_for(reading))))
     }
 }
 

@@ -130,9 +130,18 @@ impl State {
 
     /// Where the backlog ends that the root has part of.
     pub(super) fn staged_through(&self, depot: DepotId) -> Option<Time> {
+        self.staged_of(depot).map(|it| it.id.through)
+    }
+
+    /// How many of that backlog's entries and events have come.
+    pub fn staged_items(&self, depot: DepotId) -> usize {
+        self.staged_of(depot).map_or(0, |it| it.sent)
+    }
+
+    fn staged_of(&self, depot: DepotId) -> Option<&Staged> {
         let own = &self.depots[depot as usize];
         let of_cohort = own.cohort.and_then(|cohort| self.cohorts[&cohort].staged.as_ref());
-        of_cohort.into_iter().chain(&own.staged).find(|it| it.id.depot == depot).map(|it| it.id.through)
+        of_cohort.into_iter().chain(&own.staged).find(|it| it.id.depot == depot)
     }
 
     /// Forgets a depot's backlog if it has been covered past it.
