@@ -67,7 +67,7 @@ That failed 3 of 4,000 seeds (248, 1412 and 500938).
 
 Only the last was built. It narrows no doubt about a hole: it keeps a fact, by which less is in the hole. Welcomes carry those ends only for a depot that has had a break, and then for good, since the same image may be put back again.
 
-Seed 398 was listed with these, and has [another cause](../docs/known-issues/stuck-or-late/an-old-disks-last-batch-is-not-archived-if-a-hole-follows-it.md). A rebuild from totals gives up the image's last log time before anyone knows that a hole follows.
+Seed 398 was listed with these, and has [another cause](bugs/an-images-last-batch-goes-into-a-hole.md). A rebuild from totals gives up the image's last log time before anyone knows that a hole follows.
 To keep it always would make an ordinary gap unfillable whenever an image was made between two batches of one millisecond, which is the worse fault.
 
 ## Asking slow hubs

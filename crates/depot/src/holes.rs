@@ -222,7 +222,7 @@ impl<L: Log> Depot<L> {
     pub(super) fn switch_to_break(&self, now: Now, cursor: Cursor) -> io::Result<Switch> {
         let Cursor { time, newest, .. } = cursor;
         let base = (cursor.mark().count > 0).then(|| Base::of_hole(cursor.mark(), time, newest));
-        let shared = base.as_ref().map_or(Ok(-1), |base| self.shared_with(&base.tip))?.min(time);
+        let shared = base.as_ref().map_or(Ok(-1), |base| self.shared_with(&base.tip).map(|it| *it.start()))?.min(time);
         // What the log lacks of that mark needs a log time to be in, even if a stolen key has made it up.
         let lacks_some =
             shared == time && tip_unless_gone(&self.log, time)?.is_none_or(|tip| tip.mark != cursor.mark());

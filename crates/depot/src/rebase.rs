@@ -8,8 +8,9 @@
 //! makes another rebase. Each rebase draws a new boot, since a boot may append to only one line.
 
 use std::io;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
+use tiertrack_protocol::fetch::overlap::marks_in;
 use tiertrack_protocol::{Cursor, Now};
 use tiertrack_query::{Base, Batch, Log, Mark, Rebased, Record, Stretch, Time, Tip};
 use xxhash_rust::xxh3::xxh3_64;
@@ -27,6 +28,8 @@ pub(super) struct Rebuild {
     pub fetch: FetchId,
     mark: Mark,
     time: Time,
+    /// That log, once it has come. The fetch is then for the last log time that this disk has of it.
+    found: Option<Box<(Base, Vec<Batch>)>>,
 }
 
 /// The line to switch to: this one up to `shared`, then any gap up to `base`, then `fetched`, and then `records` of this depot's own.
@@ -66,26 +69,54 @@ impl<L: Log> Depot<L> {
                 tracing::warn!(covered_to = time, "the root's cursor is not in this log, so the log is being fetched");
                 let fetch = self.fetcher.start(Want::Rebuild { end: mark, time });
                 self.insist_on(mark, fetch);
-                self.enter(Standing::Fetching(Rebuild { fetch, mark, time }));
+                self.enter(Standing::Fetching(Rebuild { fetch, mark, time, found: None }));
                 return Ok(Rebuilding::Fetching);
             }
         };
         let Some(fetched) = self.fetcher.take(fetch) else { return Ok(Rebuilding::Fetching) };
+        let found = if let Standing::Fetching(running) = &mut self.standing { running.found.take() } else { None };
         self.enter(Standing::Unchecked);
+        if let Some(found) = found {
+            let (sure, likely) = self.shared_with(&found.0.tip)?.into_inner();
+            let own = self.log.tip_at(likely)?.mark;
+            let had_more = marks_in(&fetched.stretches).get(&likely).is_some_and(|end| end.count > own.count);
+            return self.switch_to(now, (cursor, mark, time), if had_more { sure } else { likely }, *found);
+        }
         self.fetcher.note_other_disk();
-        let Some((base, batches)) = replayable(&self.log, fetched)? else {
+        let Some(found) = replayable(&self.log, fetched)? else {
             self.holes.add(now.mono, mark);
             return self.rebuild(now, cursor);
         };
-        let shared = self.shared_with(&base.tip)?;
+        let (sure, likely) = self.shared_with(&found.0.tip)?.into_inner();
+        if sure == likely || found.0.tip.last_logged_at() <= Some(likely) {
+            return self.switch_to(now, (cursor, mark, time), sure, found);
+        }
+        // A gap is filled from its end, so any hole in it would take this log time too. It is given up only if a copy has more of it.
+        let want = Want::Records { end: found.0.tip.mark, after: likely - 1, to: likely, own_times: None };
+        let fetch = self.fetcher.start_within_reach(want);
+        self.enter(Standing::Fetching(Rebuild { fetch, mark, time, found: Some(found.into()) }));
+        Ok(Rebuilding::Fetching)
+    }
+
+    /// Rebases onto the log that was fetched, which has `mark` at `time`.
+    fn switch_to(
+        &mut self,
+        now: Now,
+        (cursor, mark, time): (Cursor, Mark, Time),
+        shared: Time,
+        (base, batches): (Base, Vec<Batch>),
+    ) -> io::Result<Rebuilding> {
         let damage = Vec::from_iter(self.damage(now)?.into_iter().filter(|range| range.1 > shared));
         let is_damaged = |time: Time| damage.iter().any(|range| range.0 <= time && time <= range.1);
+        // What followed damage is logged again under another boot. Nothing follows an open cut.
+        let may_have_logged_again = !damage.is_empty()
+            && (self.log.gaps().iter().any(|gap| gap.to > shared) || self.log.cuts().iter().any(|cut| !cut.is_open));
         // A disk that has logged the last covered record needs no alarm for being another.
         let is_same_disk = match batches.last().map(|batch| batch.logged_at).or(base.tip.last_logged_at()) {
             Some(last) if last > shared => {
                 self.earlier_boots.contains(&mark.boot)
                     || is_damaged(last)
-                    || (!damage.is_empty() && self.has_batch_at(last)?)
+                    || (may_have_logged_again && self.has_batch_at(last)?)
             }
             _ => is_damaged(time),
         };
@@ -111,17 +142,19 @@ impl<L: Log> Depot<L> {
         tip.facts.boot_ends.iter().chain([&tip.mark]).chain(forgotten).copied().collect()
     }
 
-    /// The log time up to which this line is the start of the one that has this tip.
-    pub(super) fn shared_with(&self, tip: &Tip) -> io::Result<Time> {
+    /// The log time up to which this line is the start of the one that has this tip. It is the end of this range, unless that line has
+    /// a further batch at that time.
+    pub(super) fn shared_with(&self, tip: &Tip) -> io::Result<RangeInclusive<Time>> {
         let (marks, hole_end) = (self.boot_ends_of(tip), count_at_break(tip));
         let own = self.log.last_mark_of(&Vec::from_iter(marks.iter().map(|mark| mark.boot)))?;
         let Some((own, end)) = own.and_then(|own| Some((own, *marks.iter().find(|end| end.boot == own.boot)?))) else {
-            return Ok(-1);
+            return Ok(-1..=-1);
         };
-        // A boot begins at a new log time, so a line that has all of one has all of its last log time too. Otherwise that is fetched
-        // again, in case it had more. But before a hole nobody could supply it.
+        // A boot begins at a new log time, so a line that has all of one has all of its last log time too. And before a hole nobody
+        // could supply more.
         let keeps_last = own.count >= end.count || end.count <= hole_end;
-        if keeps_last { self.log.shared_with(&[own.min(end)]) } else { self.log.shared_with(&marks) }
+        let likely = self.log.shared_with(&[own.min(end)])?;
+        Ok(if keeps_last { likely } else { self.log.shared_with(&marks)? }..=likely)
     }
 
     pub(super) fn has_batch_at(&self, time: Time) -> io::Result<bool> {

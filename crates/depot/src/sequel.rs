@@ -163,7 +163,11 @@ impl<L: Log> Depot<L> {
         batches.truncate(before_first(&batches, |batch| !times.contains(&batch.logged_at) || self.is_foreign(batch)));
         let Some((first, last)) = batches.first().zip(batches.last()) else { return Ok(None) };
         let is_same_disk = self.earlier_boots.contains(&last.boot)
-            || self.damage(now)?.iter().any(|range| (range.0..=range.1).contains(&last.logged_at))
+            || self
+                .damage(now)?
+                .iter()
+                .chain(&self.log.tip().facts.lost)
+                .any(|it| (it.0..=it.1).contains(&last.logged_at))
             || self.has_batch_at(last.logged_at)?;
         let gap = self.log.gaps().into_iter().find(|gap| gap.to > cursor.time);
         let parts_at = gap.map_or(Time::MAX, |gap| gap.after).min(first.logged_at - 1);

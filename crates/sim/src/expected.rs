@@ -15,11 +15,6 @@ pub struct ExpectedFailure {
 
 pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     ExpectedFailure {
-        seed: 398,
-        kind: "the archive lacks a reading",
-        issue: "an-old-disks-last-batch-is-not-archived-if-a-hole-follows-it",
-    },
-    ExpectedFailure {
         seed: 619,
         kind: "a depot with a path is stale",
         issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",

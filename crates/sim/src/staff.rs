@@ -164,15 +164,23 @@ impl World {
         for Promised { id, sensor, rule, start, by, words } in &site.log().side_files.promised {
             let is_it = |it: &&Acknowledgement| (&it.by, &it.note) == (by, words);
             let copies = at_root.get(id).map(|it| it.1.notes().filter(is_it).count());
-            ensure!(
-                copies.is_none_or(|it| it == 1),
-                "a depot's note is not at the roots once: on {id}, {copies:?} times"
-            );
             // The roots may have the run under another id, or not at all if it was of readings that have not counted so.
             let is_its_run = |(id, it): &&(ExcursionId, &Excursion)| {
                 (name_of(id.sensor), &record.rule(id.rule).name) == (name_of(*sensor), rule)
                     && (it.start(*id)..it.end.unwrap_or(Time::MAX)).contains(start)
             };
+            // If so, they may since have given this id to the same run under a later rule. The depot must agree on which has the note.
+            let has_moved = |(other, it): (&String, &(ExcursionId, &Excursion))| {
+                let copies = [it.1.notes().filter(is_it).count(), listing.notes_on(other).filter(is_it).count()];
+                is_its_run(&it) && it.0.rule < at_root[id].0.rule && copies == [1, 1]
+            };
+            if copies == Some(0) && !listing.notes_on(id).any(|it| is_it(&it)) && at_root.iter().any(has_moved) {
+                continue;
+            }
+            ensure!(
+                copies.is_none_or(|it| it == 1),
+                "a depot's note is not at the roots once: on {id}, {copies:?} times"
+            );
             let others = Vec::from_iter(at_root.values().filter(is_its_run).filter(|_| copies.is_none()));
             ensure!(
                 others.is_empty() || others.iter().any(|it| it.1.notes().any(|it| is_it(&it))),

@@ -359,8 +359,14 @@ impl DepotTruth {
                     && line.was_dated_slow()
                     && written.lines().any(|it| it.logged_at > to && it.reading() == line.reading())
             };
-            let is_narrow =
-                readings.all(|it| it.was_taken_away || Some(it.logged_at) <= trimmed_to || was_moved_out(it));
+            // An image's own readings leave the times that another disk has covered, at a rebase that comes before any loss of those.
+            let listed_at = written.lines().filter(lists_it).map(|it| it.at).min();
+            let had_left = |line: &Line| {
+                let is_again = |it: &Line| it.logged_at > to && it.reading() == line.reading();
+                damage.is_empty() && written.lines().any(|it| is_again(it) && Some(it.at) < listed_at)
+            };
+            let is_narrow = readings
+                .all(|it| it.was_taken_away || Some(it.logged_at) <= trimmed_to || was_moved_out(it) || had_left(it));
             ensure!(has_cause && is_narrow, "a loss is wider than its damage: {damage:?}");
         }
         self.lost.clone_from(&source.lost);

@@ -218,8 +218,10 @@ impl LocalExcursions {
         if !has_more {
             Record::review(&mut progress.record, (&self.name, depot), (time, &tip), depot.date(now));
             if let Some((roots, ahead)) = self.comparing.tend(depot, now.mono, (&progress.record, time))
+                && let earlier = progress.record.clone()
                 && Record::adopt(&mut progress.record, (&self.name, depot), &roots, &ahead)
             {
+                self.notes.rename(progress.record.renamed_since(&earlier, &depot.numbering));
                 Record::review(&mut progress.record, (&self.name, depot), (time, &tip), depot.date(now));
                 progress.record.open().for_each(|(sensor, rule, _)| follower.expect_end(rule, sensor));
                 // The log would not give that again, so it is saved at once.

@@ -72,6 +72,7 @@ pub(super) struct Notes {
     all: Arc<ByExcursion>,
     /// By excursion and place, in the present session.
     attempts: BTreeMap<(String, usize), Attempt>,
+    is_unsaved: bool,
 }
 
 impl Notes {
@@ -82,7 +83,7 @@ impl Notes {
             files.replace(DAMAGED_FILE, bytes.as_deref().unwrap_or_default()).ok();
             None
         });
-        Ok(Notes { all: all.unwrap_or_default(), attempts: BTreeMap::new() })
+        Ok(Notes { all: all.unwrap_or_default(), attempts: BTreeMap::new(), is_unsaved: false })
     }
 
     pub fn all(&self) -> Arc<ByExcursion> {
@@ -130,10 +131,24 @@ impl Notes {
         Ok(repeats.into_iter().next().flatten())
     }
 
+    /// Has notes follow their runs to the ids that the roots gave those. An old id may yet go to the same run under a later rule.
+    pub fn rename(&mut self, mut ids: Vec<(String, String)>) {
+        ids.retain(|(old, _)| self.all.contains_key(old));
+        self.attempts.retain(|(id, _), _| ids.iter().all(|(old, _)| old != id));
+        let taken = |(old, new)| Some((Arc::make_mut(&mut self.all).remove(&old)?, new));
+        for (mut moved, id) in Vec::from_iter(ids.into_iter().filter_map(taken)) {
+            moved.iter_mut().for_each(|kept| kept.note.excursion.clone_from(&id));
+            let own = Arc::make_mut(&mut self.all).entry(id).or_default();
+            moved.retain(|it| !own.iter().any(|kept| kept.note.acknowledgement.repeats(&it.note.acknowledgement)));
+            own.extend(moved);
+            self.is_unsaved = true;
+        }
+    }
+
     /// Takes the roots' replies, and sends what is due.
     pub fn send<L: Log>(&mut self, depot: &mut Depot<L>, mono: Mono, files: &mut dyn SideFiles) {
         let (roots, replies) = (depot.roots_for_notes(), std::mem::take(&mut depot.note_replies));
-        let mut is_changed = false;
+        let mut is_changed = std::mem::take(&mut self.is_unsaved);
         for ((id, place), attempt) in &mut self.attempts {
             let Some(&(by, outcome)) = attempt.awaited.and_then(|id| replies.get(&id)?.as_ref()) else { continue };
             attempt.failures =

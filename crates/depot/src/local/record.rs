@@ -186,12 +186,15 @@ impl Record {
             Stage::Explained { from, to, .. } | Stage::ExplainedAtMost { from, to, .. } => {
                 let mut keys = self.overlapping(depot, (sensor, rule, from), to + 1);
                 keys.retain(|key| from <= self.0[key].extent.start);
+                let mut has_changed = false;
                 for key in keys {
                     let mut extent = self.0[&key].extent;
                     extent.explain(stage);
+                    has_changed |= extent != self.0[&key].extent;
                     self.0.entry(key).and_modify(|it| it.reshape(at, extent));
                 }
-                return false;
+                // The roots hear of that only if it is in the report that ends the run.
+                return has_changed && (rule_end || retirement);
             }
             Stage::UploadedTo(_) => return false,
             _ if rule_end || retirement && !has_read() => return false,
@@ -209,8 +212,8 @@ impl Record {
         };
         let (run, key) = (Extent::of_run(start, end, extremes.unwrap_or_default()), (sensor, rule, start));
         // Its id is taken if its first reading once began an excursion, and then came to end that one. The two are joined.
-        let mut keys =
-            self.overlapping(depot, (sensor, rule, start - Time::from(self.0.contains_key(&key))), end.limit());
+        let is_taken = self.0.get(&key).is_some_and(|it| it.extent.ends_by(start));
+        let mut keys = self.overlapping(depot, (sensor, rule, start - Time::from(is_taken)), end.limit());
         // While a rule is followed again, a run is open that has ended before those after it.
         let first = keys.first().copied();
         keys.retain(|key| Some(*key) == first || !self.0[key].is_interrupted || self.0[key].listed_at <= at);

@@ -11,6 +11,7 @@ use std::io;
 
 use tiertrack_protocol::Now;
 use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::CLOCKS_AGREE;
 use tiertrack_query::{Batch, Log, Millis, Reading, Record, Time, runs_of, sensors_in};
 
 use super::hearing::changed_periods;
@@ -161,7 +162,7 @@ impl<L: Log> Depot<L> {
                     (batches, records) = (batches + 1, records + batch.len());
                     self.offer_batch(now, queue, &batch).inspect_err(|_| queue.batches.push_front(batch.clone()))?;
                 }
-                None if self.take_next_branch(queue)? => {}
+                None if self.take_next_branch(now, queue)? => {}
                 None => break,
             }
         }
@@ -169,7 +170,7 @@ impl<L: Log> Depot<L> {
     }
 
     /// Returns whether there is more to do in this step. Once there are no branches left, the offering is over.
-    fn take_next_branch(&mut self, queue: &mut Queue) -> io::Result<bool> {
+    fn take_next_branch(&mut self, now: Now, queue: &mut Queue) -> io::Result<bool> {
         let Standing::Offering(offering) = &mut self.standing else { return Ok(false) };
         offering.branch.map_or(Ok(()), |done| self.log.mark_offered(done))?;
         offering.branch = None;
@@ -200,6 +201,10 @@ impl<L: Log> Depot<L> {
         }
         // After damage, a branch vouches for each log time that it gives back. So no new reading may share one.
         let promised = offering.promised.max(self.log.tip().last_logged_at().unwrap_or(-1));
+        // A restart began the clock where the line ended, and the branches may have been far ahead of that.
+        if promised > self.clock.at(now) + CLOCKS_AGREE {
+            self.clock.reach(now, promised);
+        }
         self.numbering = self.with_periods(self.numbering.clone());
         self.enter(Standing::Unchecked);
         self.seal_without_write(promised);

@@ -248,8 +248,7 @@ fn an_old_disks_readings_are_archived_though_a_hole_hides_the_restarts_since() {
 
 /// The hub is left with totals, and without the second reading.
 #[test]
-#[should_panic(expected = "the archive lacks a reading")]
-fn known_issue_an_old_disks_last_batch_is_not_archived_if_a_hole_follows_it() {
+fn an_old_disks_last_batch_is_archived_though_a_hole_follows_it() {
     let mut plan = Plan { has_archive: true, questions: [].into(), ..plan() };
     plan.tuning.archive_every = Duration::from_secs(2);
     let mut world = hushed(plan);

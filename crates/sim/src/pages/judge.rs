@@ -98,7 +98,8 @@ impl Judge {
             Some(_) => self.last_free((id, extent), now, state, roster).is_none(),
         };
         ensure!(!is_held, "an excursion pages though it is held: {text}, {extent:?}, at {now}, by {:?}", self.windows);
-        self.pages.entry(text).or_default().push(now);
+        // A page of one that has ended comes after that end, however slow the roots' clock is.
+        self.pages.entry(text).or_default().push(extent.end.map_or(now, |end| end.max(now)));
         Ok(())
     }
 

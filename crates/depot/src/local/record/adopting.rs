@@ -83,6 +83,15 @@ impl Record {
         has_changed
     }
 
+    /// Each id that `earlier` has and this lacks, with the one that its run has here.
+    pub fn renamed_since(&self, earlier: &Record, numbering: &Numbering) -> Vec<(String, String)> {
+        let renamed = |(key, old): (&Key, &LocalExcursion)| {
+            let new = self.0.get(key).or_else(|| Some(self.run_at(numbering, (key.0, key.1, old.extent.start))?.1))?;
+            (new.id != old.id && !old.may_repeat).then(|| (old.id.clone(), new.id.clone()))
+        };
+        earlier.0.iter().filter_map(renamed).collect()
+    }
+
     fn as_the_roots_have_it<L: Log>(
         &self,
         (name, depot): (&str, &Depot<L>),

@@ -42,6 +42,10 @@ impl Extent {
         self.start < limit && from < self.end.map_or(Time::MAX, |end| end.max(self.start + 1))
     }
 
+    pub fn ends_by(self, time: Time) -> bool {
+        self.end.is_some_and(|end| end <= time)
+    }
+
     /// If it is open, it is taken to have lasted until `now`.
     pub fn is_explained(self, now: Time) -> bool {
         self.explained_until.is_some_and(|until| self.end.unwrap_or(now) <= until)

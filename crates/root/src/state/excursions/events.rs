@@ -74,7 +74,8 @@ impl State {
             };
             ended_repeats.extract_if(.., has_part).for_each(|repeat| self.list_unless_repeat(repeat));
             // Its id is taken if its first reading once began an excursion, and then came to end that one. The two are joined.
-            let start = run.id.start - Time::from(self.excursions.get(run.id).is_some());
+            let is_taken = self.excursions.get(run.id).is_some_and(|it| it.extent(run.id).ends_by(run.id.start));
+            let start = run.id.start - Time::from(is_taken);
             let reach = Run { id: ExcursionId { start, ..run.id }, ..run };
             let overlapped = self.excursions.overlapping(reach, run.end.limit());
             self.excursions.cut_around(run, relabels.stay(&sensor));
