@@ -169,10 +169,10 @@ impl World {
                 (name_of(id.sensor), &record.rule(id.rule).name) == (name_of(*sensor), rule)
                     && (it.start(*id)..it.end.unwrap_or(Time::MAX)).contains(start)
             };
-            // If so, they may since have given this id to the same run under a later rule. The depot must agree on which has the note.
+            // If so, they may have this id for the same run under another version of its rule. The depot must agree on which has the note.
             let has_moved = |(other, it): (&String, &(ExcursionId, &Excursion))| {
                 let copies = [it.1.notes().filter(is_it).count(), listing.notes_on(other).filter(is_it).count()];
-                is_its_run(&it) && it.0.rule < at_root[id].0.rule && copies == [1, 1]
+                is_its_run(&it) && it.0.rule != at_root[id].0.rule && copies == [1, 1]
             };
             if copies == Some(0) && !listing.notes_on(id).any(|it| is_it(&it)) && at_root.iter().any(has_moved) {
                 continue;

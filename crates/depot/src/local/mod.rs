@@ -117,7 +117,7 @@ impl LocalExcursions {
 
     /// Does one slice of work, and returns whether there is more. A step of the depot must follow, which sends any notes.
     pub fn tend<L: Log>(&mut self, depot: &mut Depot<L>, now: Now, files: &mut dyn SideFiles) -> io::Result<bool> {
-        self.notes.send(depot, now.mono, files);
+        self.notes.send(depot, now.mono, files, self.comparing.doubts_ids(depot.boot));
         let has_more = self.follow(depot, now)?;
         if !has_more && let Some(follower) = &self.follower {
             // A siren must not wait for a disk that fails to give those.
@@ -157,7 +157,8 @@ impl LocalExcursions {
                 },
             })
         };
-        let notes = ids.iter().map(|id| note_for(id).ok_or_else(|| NoteError::Unknown(id.clone())));
+        let with_rule = |id| Some((note_for(id)?, self.progress.record.rule_of(id)));
+        let notes = ids.iter().map(|id| with_rule(id).ok_or_else(|| NoteError::Unknown(id.clone())));
         let kept = self.notes.add(notes.collect::<Result<_, _>>()?, files)?;
         self.listing.iter_mut().for_each(|listing| listing.notes = self.notes.all());
         Ok(kept.unwrap_or_else(|| given.as_listed()))
@@ -198,6 +199,7 @@ impl LocalExcursions {
                 (progress.place, progress.broke_at, progress.began_after) = (None, floor.logged_at, last_gap);
                 progress.lacks_a_beginning = false;
                 self.comparing.doubt_all(to);
+                self.comparing.is_new = true;
                 Follower::at(log, (layout, &BTreeSet::new()), floor, (earliest, to.max(earliest)), None)?
             }
         };

@@ -14,7 +14,7 @@ use tiertrack_protocol::notes::{Acknowledgement, DepotNote, Sight};
 use tiertrack_protocol::relay::{Body, Outcome, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::RELAY_TIMEOUT;
-use tiertrack_query::{Log, Time};
+use tiertrack_query::{Log, RuleId, Time};
 
 use super::SideFiles;
 use crate::Depot;
@@ -48,6 +48,8 @@ pub(super) struct Kept {
     pub taken_by: Option<u64>,
     /// The `listed_to` and `sight` with which its words were last given again.
     said_again: Option<(Time, Sight)>,
+    /// That of the excursion which it was made on. A list that is made afresh may have that id for another rule's.
+    rule: Option<RuleId>,
 }
 
 impl Kept {
@@ -93,11 +95,11 @@ impl Notes {
     /// Returns the first as it is kept, if that is a repeat. Room is made from the oldest excursions whose notes the roots have.
     pub fn add(
         &mut self,
-        notes: Vec<DepotNote>,
+        notes: Vec<(DepotNote, Option<RuleId>)>,
         files: &mut dyn SideFiles,
     ) -> Result<Option<Acknowledgement>, NoteError> {
         let (mut all, mut repeats) = (ByExcursion::clone(&self.all), Vec::new());
-        for note in notes {
+        for (note, rule) in notes {
             let (own, given) = (all.entry(note.excursion.clone()).or_default(), &note.acknowledgement);
             let earlier = || own.iter().map(|kept| &kept.note.acknowledgement);
             let repeat = earlier().find(|it| it.repeats(given)).cloned();
@@ -106,7 +108,7 @@ impl Notes {
             }
             match own.iter_mut().find(|kept| kept.note.acknowledgement.repeats(given)) {
                 Some(kept) => kept.said_again = Some((note.listed_to, note.sight)),
-                None => own.push(Kept { note, taken_by: None, said_again: None }),
+                None => own.push(Kept { note, taken_by: None, said_again: None, rule }),
             }
             repeats.push(repeat);
         }
@@ -132,21 +134,29 @@ impl Notes {
     }
 
     /// Has notes follow their runs to the ids that the roots gave those. An old id may yet go to the same run under a later rule.
-    pub fn rename(&mut self, mut ids: Vec<(String, String)>) {
-        ids.retain(|(old, _)| self.all.contains_key(old));
-        self.attempts.retain(|(id, _), _| ids.iter().all(|(old, _)| old != id));
-        let taken = |(old, new)| Some((Arc::make_mut(&mut self.all).remove(&old)?, new));
-        for (mut moved, id) in Vec::from_iter(ids.into_iter().filter_map(taken)) {
-            moved.iter_mut().for_each(|kept| kept.note.excursion.clone_from(&id));
-            let own = Arc::make_mut(&mut self.all).entry(id).or_default();
-            moved.retain(|it| !own.iter().any(|kept| kept.note.acknowledgement.repeats(&it.note.acknowledgement)));
-            own.extend(moved);
+    pub fn rename(&mut self, mut ids: Vec<(String, RuleId, String)>) {
+        ids.retain(|(old, rule, _)| self.all.get(old).is_some_and(|own| own.iter().any(|it| it.rule == Some(*rule))));
+        for (old, rule, id) in ids {
+            let all = Arc::make_mut(&mut self.all);
+            let (moved, others): (Vec<_>, _) =
+                all.remove(&old).into_iter().flatten().partition(|it| it.rule == Some(rule));
+            self.attempts.retain(|key, _| key.0 != old);
+            all.extend((!others.is_empty()).then_some((old, others)));
+            let own = all.entry(id.clone()).or_default();
+            for kept in moved {
+                if !own
+                    .iter()
+                    .any(|it| it.rule == kept.rule && it.note.acknowledgement.repeats(&kept.note.acknowledgement))
+                {
+                    own.push(Kept { note: DepotNote { excursion: id.clone(), ..kept.note }, ..kept });
+                }
+            }
             self.is_unsaved = true;
         }
     }
 
-    /// Takes the roots' replies, and sends what is due.
-    pub fn send<L: Log>(&mut self, depot: &mut Depot<L>, mono: Mono, files: &mut dyn SideFiles) {
+    /// Takes the roots' replies, and sends what is due. While ids are in doubt, it waits for the session to compare them.
+    pub fn send<L: Log>(&mut self, depot: &mut Depot<L>, mono: Mono, files: &mut dyn SideFiles, doubts_ids: bool) {
         let (roots, replies) = (depot.roots_for_notes(), std::mem::take(&mut depot.note_replies));
         let mut is_changed = std::mem::take(&mut self.is_unsaved);
         for ((id, place), attempt) in &mut self.attempts {
@@ -162,7 +172,7 @@ impl Notes {
         }
         // Failing this, they are only sent once more.
         is_changed.then(|| save(&self.all, files).ok());
-        let is_current = depot.session.as_ref().is_none_or(|session| session.is_current());
+        let is_current = depot.session.as_ref().is_none_or(|session| session.is_current() && !doubts_ids);
         let Some(conn) = depot.link_for_notes().filter(|_| is_current) else { return self.attempts.clear() };
         self.attempts.retain(|(id, place), _| self.all[id][*place].taken_by != Some(roots));
         let awaited = self.attempts.values().filter(|it| mono < it.again_at).filter_map(|it| it.awaited);

@@ -2,10 +2,10 @@
 
 use tiertrack_query::Log;
 
-use super::fixtures::{
-    BACKUP, CUT, DEPOT, MEND, RESTORE, START, count, hushed, now, plan, play, put_query, read, source,
-};
+use super::fixtures::{BACKUP, CUT, DEPOT, MEND, RESTORE, START, hushed, plan, play, read, source};
 use crate::action::Action;
+use crate::hub_disks::DiskFault;
+use crate::roster::Node;
 use crate::trial::come_to_rest;
 
 /// A new reading comes while the log's clock is still at the last reading that a branch gave back.
@@ -29,8 +29,9 @@ fn an_image_that_was_made_between_them_gets_the_second_back() {
     play(&mut world, &[(BACKUP, 0)]);
     read(&mut world, 1, 1, 10_000);
     read(&mut world, 0, 1, 10_000);
-    let time = now(&world);
-    put_query(&mut world, time, count(10_000));
+    // A hub with a new disk asks for totals, and for all the log.
+    let (node, lose) = (Node::Hub(0), Action::HubDisk { hub: 0, fault: DiskFault::Lost });
+    play(&mut world, &[(Action::Kill { node }, 0), (lose, 0), (Action::Start { node }, 0)]);
     play(&mut world, &[(MEND, 120_000), (RESTORE, 0), (START, 0)]);
     let mut had_gap = false;
     for _ in 0..20_000 {

@@ -83,11 +83,15 @@ impl Record {
         has_changed
     }
 
-    /// Each id that `earlier` has and this lacks, with the one that its run has here.
-    pub fn renamed_since(&self, earlier: &Record, numbering: &Numbering) -> Vec<(String, String)> {
+    pub fn rule_of(&self, id: &str) -> Option<RuleId> {
+        self.0.iter().find(|(_, it)| it.id == id && !it.may_repeat).map(|(key, _)| key.1)
+    }
+
+    /// Each id that `earlier` has and this lacks, with its rule and the id that its run has here.
+    pub fn renamed_since(&self, earlier: &Record, numbering: &Numbering) -> Vec<(String, RuleId, String)> {
         let renamed = |(key, old): (&Key, &LocalExcursion)| {
             let new = self.0.get(key).or_else(|| Some(self.run_at(numbering, (key.0, key.1, old.extent.start))?.1))?;
-            (new.id != old.id && !old.may_repeat).then(|| (old.id.clone(), new.id.clone()))
+            (new.id != old.id && !old.may_repeat).then(|| (old.id.clone(), key.1, new.id.clone()))
         };
         earlier.0.iter().filter_map(renamed).collect()
     }
