@@ -20,11 +20,6 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
     },
     ExpectedFailure {
-        seed: 748,
-        kind: "a depot with a path is stale",
-        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
-    },
-    ExpectedFailure {
         seed: 756,
         kind: "an interval misses the truth",
         issue: "a-row-that-covers-none-of-a-restored-depot-can-include-some-of-it",

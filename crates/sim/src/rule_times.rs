@@ -9,7 +9,7 @@
 use anyhow::{Result, ensure};
 use tiertrack_query::{Millis, Time};
 
-use super::clock::Instant;
+use super::clock::{HOUR, Instant};
 use super::truth::DepotTruth;
 
 const TOLERANCE: Millis = 2000;
@@ -46,6 +46,11 @@ impl RuleEnd {
         RuleEnd { at, reached, logged_by, cursors_reported: truth.reports().len(), overran_at: None }
     }
 
+    /// No run is owed that begins after this, though its depot has yet to hear.
+    pub fn surely_at(self) -> Instant {
+        self.at + TOLERANCE
+    }
+
     /// For restored roots, which have yet to cover that moment.
     pub fn again(self) -> RuleEnd {
         RuleEnd { overran_at: None, ..self }
@@ -67,7 +72,10 @@ impl RuleEnd {
         let Some((logged_by, _)) = self.logged_by.filter(|it| only_disk(truth) == Some(it.1)) else { return Ok(()) };
         // A period confirms a run by log time alone. A restart can take that back as far as the last reading.
         let has_restarted = truth.events.starts.last().is_some_and(|start| start.0 > self.reached.at - TOLERANCE);
-        let reached = self.reached.log_time.filter(|_| !has_restarted && has_periods).map(|time| time - TOLERANCE);
+        // So does a start with a clock that is over 25 hours fast, until something is logged by it.
+        let is_firm = |time: &Time| *time <= logged_by + 25 * HOUR;
+        let reached = self.reached.log_time.filter(|time| !has_restarted && has_periods && is_firm(time));
+        let reached = reached.map(|time| time - TOLERANCE);
         let least = reached.map_or(logged_by, |time| time.max(logged_by));
         ensure!(until >= least, "a rule ends too early: at {until}, and not {least}");
         Ok(())

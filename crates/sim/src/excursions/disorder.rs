@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use tiertrack_query::{Extremes, Reading, Time};
 
 use super::Rule;
+use crate::clock::Instant;
 use crate::roster::Sensor;
 use crate::truth::{Fact, Logged};
 
@@ -49,6 +50,8 @@ pub struct Runs<'a> {
     pub facts: Vec<(usize, &'a Fact)>,
     /// Where the rule begins in the log.
     pub since: Option<Time>,
+    /// When the rule truly ended.
+    pub ended_at: Option<Instant>,
     /// The stay or the rule has ended.
     pub is_over: bool,
 }
@@ -156,6 +159,9 @@ impl Runs<'_> {
 
     /// Whether a true run must be listed by now.
     fn is_due(&self, run: &std::ops::Range<usize>) -> bool {
+        if self.ended_at.is_some_and(|end| self.facts[run.clone()].iter().all(|it| it.1.logged.at > end)) {
+            return false;
+        }
         // A later rule need not look back into what has been trimmed.
         let is_new = |it: &Logged| Some(it.logged_at) > self.since;
         let mut new = self.facts[run.clone()].iter().map(|it| it.1.logged).filter(is_new).map(|it| it.reading);
@@ -220,7 +226,8 @@ mod tests {
         let mut facts = Vec::from_iter(facts.iter().enumerate());
         facts.sort_by_key(|it| it.1.logged.reading.time);
         let is_over = listed.values().any(|it| it.is_cut);
-        let runs = Runs { rule: &rule, sensors: &roster.depots[0].sensors, facts, since: None, is_over };
+        let runs =
+            Runs { rule: &rule, sensors: &roster.depots[0].sensors, facts, since: None, ended_at: None, is_over };
         let verdict = runs.check(&listed, &Listing::new(), &[], (Heirs::default(), &runs));
         verdict.err().map(|error| error.to_string().split(':').next().unwrap().to_owned())
     }

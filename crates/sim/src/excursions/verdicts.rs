@@ -133,7 +133,8 @@ impl Ruling {
                     let all = Vec::from_iter(stay.by_time.iter().map(|&index| (index, &truth.facts[index])));
                     let facts = all.iter().copied().filter(|it| is_under_it(it.1)).collect();
                     let since = if is_promised { self.since.max(over_at[&stay.first_number]) } else { Some(Time::MAX) };
-                    let runs = Runs { rule: &self.rule, sensors: &entry.sensors, facts, since, is_over };
+                    let ended_at = trail.end.map(|end| end.surely_at());
+                    let runs = Runs { rule: &self.rule, sensors: &entry.sensors, facts, since, ended_at, is_over };
                     let twins = twins.range((stay.first_number, 0)..=(stay.first_number, Time::MAX));
                     let twins = Vec::from_iter(twins.flat_map(|it| it.1).copied());
                     runs.check(&own, before, &twins, (heirs, &Runs { facts: all, ..runs }))?;
