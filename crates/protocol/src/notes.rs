@@ -4,7 +4,7 @@
 //! notes in between, and is listed once.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Millis, Time};
+use tiertrack_query::{Millis, RuleId, Time};
 
 use crate::END_OF_TIME;
 
@@ -91,6 +91,8 @@ pub struct DepotNote {
     pub acknowledgement: Acknowledgement,
     #[serde(default)]
     pub sight: Sight,
+    /// Which version of `rule` that excursion is under. The roots may have its id for the same run under another.
+    pub rule_id: Option<RuleId>,
 }
 
 impl DepotNote {

@@ -27,8 +27,6 @@ pub(super) struct Comparing {
     /// The boot, the roots and the layout that the list was last followed under.
     basis: Option<(u64, u64, Arc<Layout>)>,
     doubts_all: bool,
-    /// The list is new or of another line, and has not been compared since. It may lack excursions, and have given their ids to others.
-    pub is_new: bool,
     /// The log time at which it last did.
     doubted_at: Time,
     /// The first number of each stay that is in doubt besides.
@@ -66,15 +64,9 @@ impl Comparing {
             Arc::ptr_eq(old, layout) || (&old.monitors, &old.sensors) == (&layout.monitors, &layout.sensors)
         };
         let old = self.basis.replace((boot, roots, layout.clone()));
-        self.is_new |= old.as_ref().is_some_and(|old| old.0 != boot);
         if !old.is_some_and(|old| (old.0, old.1) == (boot, roots) && is_alike(&old.2)) {
             self.doubt_all(time);
         }
-    }
-
-    /// Whether the roots may have one of the list's ids for another excursion.
-    pub fn doubts_ids(&self, boot: u64) -> bool {
-        self.is_new || self.basis.as_ref().is_some_and(|it| it.0 != boot)
     }
 
     /// Call for each event that has changed the list, with the first number of its sensor's stay.
@@ -127,8 +119,6 @@ impl Comparing {
         let ahead = record.stays_ahead_of(&depot.numbering, roots.covered_to);
         self.doubted = if std::mem::take(&mut self.doubts_all) { ahead.clone() } else { &ahead & &self.doubted };
         (self.due, self.compared_to) = (None, roots.covered_to);
-        // A sensor that is always ahead of the roots must not hold up notes for ever.
-        self.is_new &= !self.doubted.is_empty() && self.streak.0 < MOST_DOUBLINGS;
         Some((roots, ahead))
     }
 }

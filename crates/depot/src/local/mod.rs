@@ -117,7 +117,7 @@ impl LocalExcursions {
 
     /// Does one slice of work, and returns whether there is more. A step of the depot must follow, which sends any notes.
     pub fn tend<L: Log>(&mut self, depot: &mut Depot<L>, now: Now, files: &mut dyn SideFiles) -> io::Result<bool> {
-        self.notes.send(depot, now.mono, files, self.comparing.doubts_ids(depot.boot));
+        self.notes.send(depot, now.mono, files);
         let has_more = self.follow(depot, now)?;
         if !has_more && let Some(follower) = &self.follower {
             // A siren must not wait for a disk that fails to give those.
@@ -146,6 +146,7 @@ impl LocalExcursions {
                 excursion: id.clone(),
                 sensor: listing.name_of(it.sensor).to_owned(),
                 rule: it.rule.name.clone(),
+                rule_id: self.progress.record.rule_of(id),
                 from: it.extent.start,
                 to: it.extent.end.unwrap_or(given.at),
                 listed_to: self.progress.place.map_or(it.listed_at, |place| place.0),
@@ -157,8 +158,7 @@ impl LocalExcursions {
                 },
             })
         };
-        let with_rule = |id| Some((note_for(id)?, self.progress.record.rule_of(id)));
-        let notes = ids.iter().map(|id| with_rule(id).ok_or_else(|| NoteError::Unknown(id.clone())));
+        let notes = ids.iter().map(|id| note_for(id).ok_or_else(|| NoteError::Unknown(id.clone())));
         let kept = self.notes.add(notes.collect::<Result<_, _>>()?, files)?;
         self.listing.iter_mut().for_each(|listing| listing.notes = self.notes.all());
         Ok(kept.unwrap_or_else(|| given.as_listed()))
@@ -199,7 +199,6 @@ impl LocalExcursions {
                 (progress.place, progress.broke_at, progress.began_after) = (None, floor.logged_at, last_gap);
                 progress.lacks_a_beginning = false;
                 self.comparing.doubt_all(to);
-                self.comparing.is_new = true;
                 Follower::at(log, (layout, &BTreeSet::new()), floor, (earliest, to.max(earliest)), None)?
             }
         };

@@ -48,8 +48,6 @@ pub(super) struct Kept {
     pub taken_by: Option<u64>,
     /// The `listed_to` and `sight` with which its words were last given again.
     said_again: Option<(Time, Sight)>,
-    /// That of the excursion which it was made on. A list that is made afresh may have that id for another rule's.
-    rule: Option<RuleId>,
 }
 
 impl Kept {
@@ -95,11 +93,11 @@ impl Notes {
     /// Returns the first as it is kept, if that is a repeat. Room is made from the oldest excursions whose notes the roots have.
     pub fn add(
         &mut self,
-        notes: Vec<(DepotNote, Option<RuleId>)>,
+        notes: Vec<DepotNote>,
         files: &mut dyn SideFiles,
     ) -> Result<Option<Acknowledgement>, NoteError> {
         let (mut all, mut repeats) = (ByExcursion::clone(&self.all), Vec::new());
-        for (note, rule) in notes {
+        for note in notes {
             let (own, given) = (all.entry(note.excursion.clone()).or_default(), &note.acknowledgement);
             let earlier = || own.iter().map(|kept| &kept.note.acknowledgement);
             let repeat = earlier().find(|it| it.repeats(given)).cloned();
@@ -108,7 +106,7 @@ impl Notes {
             }
             match own.iter_mut().find(|kept| kept.note.acknowledgement.repeats(given)) {
                 Some(kept) => kept.said_again = Some((note.listed_to, note.sight)),
-                None => own.push(Kept { note, taken_by: None, said_again: None, rule }),
+                None => own.push(Kept { note, taken_by: None, said_again: None }),
             }
             repeats.push(repeat);
         }
@@ -135,19 +133,20 @@ impl Notes {
 
     /// Has notes follow their runs to the ids that the roots gave those. An old id may yet go to the same run under a later rule.
     pub fn rename(&mut self, mut ids: Vec<(String, RuleId, String)>) {
-        ids.retain(|(old, rule, _)| self.all.get(old).is_some_and(|own| own.iter().any(|it| it.rule == Some(*rule))));
+        ids.retain(|(old, rule, _)| {
+            self.all.get(old).is_some_and(|own| own.iter().any(|it| it.note.rule_id == Some(*rule)))
+        });
         for (old, rule, id) in ids {
             let all = Arc::make_mut(&mut self.all);
             let (moved, others): (Vec<_>, _) =
-                all.remove(&old).into_iter().flatten().partition(|it| it.rule == Some(rule));
+                all.remove(&old).into_iter().flatten().partition(|it| it.note.rule_id == Some(rule));
             self.attempts.retain(|key, _| key.0 != old);
             all.extend((!others.is_empty()).then_some((old, others)));
             let own = all.entry(id.clone()).or_default();
             for kept in moved {
-                if !own
-                    .iter()
-                    .any(|it| it.rule == kept.rule && it.note.acknowledgement.repeats(&kept.note.acknowledgement))
-                {
+                if !own.iter().any(|it| {
+                    it.note.rule_id == kept.note.rule_id && it.note.acknowledgement.repeats(&kept.note.acknowledgement)
+                }) {
                     own.push(Kept { note: DepotNote { excursion: id.clone(), ..kept.note }, ..kept });
                 }
             }
@@ -155,8 +154,8 @@ impl Notes {
         }
     }
 
-    /// Takes the roots' replies, and sends what is due. While ids are in doubt, it waits for the session to compare them.
-    pub fn send<L: Log>(&mut self, depot: &mut Depot<L>, mono: Mono, files: &mut dyn SideFiles, doubts_ids: bool) {
+    /// Takes the roots' replies, and sends what is due.
+    pub fn send<L: Log>(&mut self, depot: &mut Depot<L>, mono: Mono, files: &mut dyn SideFiles) {
         let (roots, replies) = (depot.roots_for_notes(), std::mem::take(&mut depot.note_replies));
         let mut is_changed = std::mem::take(&mut self.is_unsaved);
         for ((id, place), attempt) in &mut self.attempts {
@@ -172,7 +171,7 @@ impl Notes {
         }
         // Failing this, they are only sent once more.
         is_changed.then(|| save(&self.all, files).ok());
-        let is_current = depot.session.as_ref().is_none_or(|session| session.is_current() && !doubts_ids);
+        let is_current = depot.session.as_ref().is_none_or(|session| session.is_current());
         let Some(conn) = depot.link_for_notes().filter(|_| is_current) else { return self.attempts.clear() };
         self.attempts.retain(|(id, place), _| self.all[id][*place].taken_by != Some(roots));
         let awaited = self.attempts.values().filter(|it| mono < it.again_at).filter_map(|it| it.awaited);

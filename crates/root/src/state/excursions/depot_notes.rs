@@ -153,7 +153,7 @@ impl State {
     }
 
     /// The excursion with a note's id, or else the one that has the same run. If the roots have that in parts, it is the part that has its start.
-    /// Also whether it has that id.
+    /// Also whether it has that id, under the note's version of the rule.
     fn subject_of(&self, depot: DepotId, note: &DepotNote) -> Option<(ExcursionId, bool)> {
         let (record, places) = (&self.excursions, self.catalog.places_of([&*note.sensor]));
         let had_it_until = places.iter().filter(|it| it.0 == depot).filter_map(|it| record.retired_at.get(it)).max();
@@ -165,7 +165,10 @@ impl State {
                 return None;
             }
             let is_named = id.start <= note.to && record.text_of(&self.catalog, id) == note.excursion;
+            let has_its_rule = note.rule_id.is_none_or(|rule| rule == id.rule);
             (is_named || extent.overlaps(note.from, note.to.max(note.from + 1))).then_some((
+                is_named && has_its_rule,
+                has_its_rule,
                 is_named,
                 id.depot == depot,
                 extent.overlaps(note.from, note.from + 1),

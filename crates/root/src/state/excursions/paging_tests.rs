@@ -63,7 +63,17 @@ fn event(second: Time, stage: Stage) -> ExcursionEvent {
 fn depot_note(start: Time, written: Time) -> DepotNote {
     let acknowledgement = Acknowledgement { by: "staff".into(), at: at(written), note: written.to_string() };
     let (excursion, sensor, rule, to) = (String::new(), "fridge".into(), "r".into(), at(written));
-    DepotNote { excursion, sensor, rule, from: at(start), to, listed_to: to, acknowledgement, sight: Sight::default() }
+    DepotNote {
+        excursion,
+        sensor,
+        rule,
+        from: at(start),
+        to,
+        listed_to: to,
+        acknowledgement,
+        sight: Sight::default(),
+        rule_id: None,
+    }
 }
 
 #[derive(Clone, Debug, Default)]
