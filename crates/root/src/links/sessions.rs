@@ -544,11 +544,13 @@ impl Sessions {
         let link = self.links.get_mut(&conn).expect("the caller found it");
         link.heard_at = now.mono;
         link.silent_at = link.silent_at.max(link.before_probe.take().unwrap_or(Mono::LONG_AGO));
+        // The kernel's count has all of these bytes, so it goes with each event that they make.
+        let measured = link.measured;
         let shares_a_packet = decoded.as_ref().is_ok_and(|messages| !messages.is_empty());
         for (mut message, size) in decoded.map_err(|error| error.to_string())? {
             let first_unapplied = self.unapplied.front().map_or(u64::MAX, |oldest| oldest.1.number);
             let link = self.links.get_mut(&conn).expect("the caller found it");
-            link.heard_this_tick += 1;
+            (link.heard_this_tick, link.measured) = (link.heard_this_tick + 1, measured);
             let (cost, is_hello) = (ip_bytes(size), matches!(message, HubToRoot::Hello { .. }));
             if link.heard_this_tick > MOST_MESSAGES || self.unapplied.len() >= 2 * MOST_UNAPPLIED {
                 return Err("it is flooding".to_owned());
@@ -620,7 +622,7 @@ impl Sessions {
             (link.partial, link.credit.spent) = (link.partial + more, link.credit.spent + more);
             link.unreported =
                 (link.unreported.0 + more, link.unreported.1 + if shares_a_packet { 0 } else { ip_bytes(1) });
-            link.silent_at = now.mono + self.overdue;
+            (link.silent_at, link.measured) = (now.mono + self.overdue, measured);
         }
         let spent = if link.is_active { link.credit.spent } else { link.decoder.buffered() as u64 };
         if spent > link.credit.granted + OVERDRAFT {
