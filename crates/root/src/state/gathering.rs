@@ -207,8 +207,10 @@ impl State {
 
     /// One hub is asked at a time, since most have the same.
     fn ask_for_history(&mut self) {
-        let Gathering { heads, asked, .. } = &self.gathering;
-        if asked.is_some_and(|(hub, _, at)| heads.contains_key(&hub) && self.now - at < HISTORY_RETRY) {
+        let (Gathering { heads, asked, given_up, .. }, since) = (&self.gathering, self.now - HISTORY_RETRY);
+        // An answer that is waiting for credit would only have to share that with a second.
+        let is_on_its_way = |hub, at| at > since || (self.budget.was_refused(hub, since) && !given_up.contains(&hub));
+        if asked.is_some_and(|(hub, _, at)| heads.contains_key(&hub) && is_on_its_way(hub, at)) {
             return;
         }
         let turn = asked.map_or(0, |asked| asked.0 + 1);
