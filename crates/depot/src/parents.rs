@@ -236,6 +236,7 @@ impl Parents {
             DepotToHub::Tell { .. }
             | DepotToHub::Rejections { .. }
             | DepotToHub::ForArchive(_)
+            | DepotToHub::Unlisted(_)
             | DepotToHub::Echo(_) => false,
         };
         self.owes_answer &= !matches!(message, DepotToHub::Opening { .. } | DepotToHub::Lost { .. });

@@ -66,6 +66,9 @@ pub(super) struct Session {
     /// On the hub's clock. The first report, and each step of a catch-up, is due at once.
     next_beat: Mono,
     hold: bool,
+    /// How far the roots cover it, and the time in its last [`DepotToHub::Unlisted`].
+    confirmed: Time,
+    unlisted: Time,
     /// The cursor of its last report, if that was `behind` and the hub has yet to take it.
     untaken: Option<Time>,
     /// Whether that report is to go in pieces.
@@ -122,6 +125,8 @@ impl Session {
             slices: layout.measures.iter().map(|measure| welcome.tuning.own_slice(measure)).collect(),
             next_beat: welcome.heartbeat.clock,
             hold: false,
+            confirmed: welcome.heartbeat.confirmed,
+            unlisted: -1,
             untaken: None,
             is_backlog: false,
             upload: None,
@@ -150,7 +155,7 @@ impl Session {
 
     pub fn on_heartbeat(&mut self, mono: Mono, heartbeat: HubHeartbeat) {
         self.hub.hear(heartbeat.clock, mono);
-        self.owed.granted = heartbeat.may_fill;
+        (self.owed.granted, self.confirmed) = (heartbeat.may_fill, self.confirmed.max(heartbeat.confirmed));
         // A heartbeat that crossed with the report knows nothing of it.
         self.hold = heartbeat.hold || self.untaken.is_some();
     }
@@ -211,6 +216,13 @@ impl Session {
     /// Whether the link is free for what can wait.
     pub fn is_current(&self) -> bool {
         self.has_reported && !self.hold
+    }
+
+    /// Word of the `newest` excursion that should page, if no report may go to tell of it. There is no more until that is covered.
+    pub fn word_of_unlisted(&mut self, newest: impl FnOnce() -> Option<Time>) -> Option<DepotToHub> {
+        let is_due = self.hold && self.unlisted <= self.confirmed;
+        self.unlisted = is_due.then(newest)?.filter(|&at| at > self.confirmed)?;
+        Some(DepotToHub::Unlisted(self.unlisted))
     }
 
     /// Tries again shortly.

@@ -144,10 +144,10 @@ pub struct Hub {
     arrivals: Arrivals,
     /// Held depots that the root has yet to be told of, each with the tag of the config that it turned down.
     held: BTreeMap<DepotId, u16>,
+    held_told_at: Mono,
     /// When a member was last parked, or all of them were away.
     parked_at: Mono,
-    /// When there was last budget to spare.
-    spare_at: Mono,
+    backlogs: cohort::backlog_pace::BacklogPacer,
     past: past::PastPacer,
     allowances: Allowances,
     subtotals: cohort::subtotals::Subtotals,
@@ -203,7 +203,8 @@ impl Hub {
             arrivals: Arrivals::default(),
             held: BTreeMap::new(),
             parked_at: Mono::ZERO,
-            spare_at: clock,
+            held_told_at: Mono::LONG_AGO,
+            backlogs: cohort::backlog_pace::BacklogPacer::new(clock),
             past: past::PastPacer::default(),
             allowances: Allowances::default(),
             subtotals: Default::default(),

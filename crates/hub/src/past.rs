@@ -2,6 +2,8 @@
 //!
 //! Entries for one cell and window are merged if they come in one beat. So members go in step: in each round, the hub grants all that are
 //! waiting the same windows. One that is slow to use its grant is left out of rounds until it has, and holds up nobody.
+//!
+//! A grant is paid for as if every window had an entry, and what it turns out not to have needed is given back.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +25,9 @@ pub(crate) struct PastPacer {
     grants: BTreeMap<DepotId, Filled>,
     /// In entries: what has been granted, and not yet earned.
     spent: f64,
+    /// What each member's grant added to that, until it is used; and what has been given back since all were.
+    advances: BTreeMap<DepotId, i64>,
+    refunded: i64,
     whole_round: i64,
     earned_at: Option<Mono>,
     /// `None` while no member owes anything.
@@ -49,10 +54,20 @@ impl PastPacer {
         self.spent = (self.spent - rounds * self.whole_round as f64).max(0.0);
     }
 
+    /// Call when a member's report, with so many entries, has filled in some of its past.
+    pub fn settle(&mut self, depot: DepotId, entries: usize) {
+        let Some(advance) = self.advances.remove(&depot) else { return };
+        // One that shares cells with an emptier member needs what that one gave back.
+        let refund = (advance - entries as i64).max(-self.refunded);
+        self.refunded = if self.advances.is_empty() { 0 } else { self.refunded + refund };
+        self.spent = (self.spent - refund as f64).max(0.0);
+    }
+
     /// `owing` has every member that owes anything.
     pub fn grant(&mut self, mut owing: Vec<(DepotId, Unfilled)>) {
         let unused = owing.extract_if(.., |(depot, unfilled)| unfilled.gains_by(self.grant_of(*depot)));
         self.grants = unused.map(|(depot, _)| (depot, self.grant_of(depot))).collect();
+        self.advances.retain(|depot, _| self.grants.contains_key(depot));
         owing.sort_by_key(|(depot, it)| (it.born, Reverse(it.windows.end), *depot));
         for of_query in owing.chunk_by(|a, b| a.1.born == b.1.born) {
             self.grant_query(of_query, self.whole_round);
@@ -77,6 +92,7 @@ impl PastPacer {
                 paid.extend(&unfilled.cells);
                 self.spent += cost as f64;
                 self.grants.insert(*depot, grant);
+                self.advances.insert(*depot, cost);
             }
         }
     }

@@ -116,6 +116,8 @@ pub enum DepotToHub {
     Lead(Lead),
     /// Repeated while it holds a welcome for them. Answered with [`HubToDepot::Excused`], if the root excuses any.
     Awaiting(crate::fetch::Awaited),
+    /// While it holds its reports: an excursion should page once it is covered to this log time.
+    Unlisted(Time),
 }
 
 /// Asks for part of what is held under the depot's own name.

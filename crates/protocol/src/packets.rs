@@ -19,6 +19,8 @@ pub const DIAL_BYTES_PER_S: u64 = 60;
 /// From this part of the limit it is in use: hubs may be throttled, and must save up for dials. The contract allows that
 /// from 75%, and the rest is for estimates that are too high.
 pub const IN_USE_PERCENT: u64 = 80;
+/// How far work that can wait may fill the limit.
+pub const SPARE_PERCENT: u64 = 65;
 
 /// The IP bytes that it takes to send `payload` in one write.
 pub fn ip_bytes(payload: usize) -> u64 {

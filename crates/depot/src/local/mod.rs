@@ -127,6 +127,7 @@ impl LocalExcursions {
             self.awaiting_a_reading = self.progress.record.awaiting_a_reading((&self.name, depot), follower).into();
             self.listing = Listing::of(self, depot);
             self.fetch_beginnings(depot, now);
+            self.tell_of_unlisted(depot, now);
             self.save_if_due(files);
         }
         Ok(has_more)
@@ -233,6 +234,16 @@ impl LocalExcursions {
         depot.former_ids = Some(FormerIds { record: progress.record.clone(), boot: depot.boot });
         self.saved.2 += read;
         Ok(has_more)
+    }
+
+    /// A session that holds reads no further in the log, so only this list knows what has happened since.
+    fn tell_of_unlisted<L: Log>(&self, depot: &mut Depot<L>, now: Now) {
+        let newest = || self.progress.record.all().filter_map(LocalExcursion::pages_from).max();
+        if let Some(session) = &mut depot.session
+            && let Some(word) = session.word_of_unlisted(newest)
+        {
+            depot.parents.send(now.mono, session.conn, word, &mut depot.out);
+        }
     }
 
     /// A rebuilt disk has only the end of its log. An open run's id needs the start of that run, and an explanation that of a spell.

@@ -68,6 +68,11 @@ impl LocalExcursion {
         self.is_explained || is_recent && !looked_well
     }
 
+    /// The log time that the roots must cover before they can page for it as it is now.
+    pub(super) fn pages_from(&self) -> Option<Time> {
+        (!self.is_explained).then(|| self.renewed_at.max(self.extent.explained_until).max(Some(self.listed_at)))?
+    }
+
     /// For an event at this log time.
     fn reshape(&mut self, at: Time, extent: Extent) {
         let old = self.entry(None).essence();

@@ -2,7 +2,7 @@
 //!
 //! A batch of readings has one log time, so all of its entries and events must count in the same command as the cursor that
 //! covers it. Weeks of history can make megabytes of them. The hub therefore holds such a report back, and goes on speaking for
-//! the depot at its old cursor. It sends them a piece at a time out of spare budget, and the root keeps them aside. That goes on
+//! the depot at its old cursor. It sends them [a piece at a time](super::backlog_pace), and the root keeps them aside. That goes on
 //! whether or not the depot is there, and one that comes back is welcomed at the cursor that is held.
 //!
 //! By the time that the root has them all, that cursor is old. So the depot is asked for its next report, and the hub's own
@@ -15,6 +15,7 @@ use std::ops::RangeInclusive;
 use tiertrack_query::{Cell, DepotId, ExcursionEvent, Fold, Key, Layout, MeasureNo, Span, Spans, Time, Version};
 use xxhash_rust::xxh3::Xxh3;
 
+use super::backlog_pace::Waiting;
 use super::member::Member;
 use crate::Hub;
 use crate::depots::index::MemberIndex;
@@ -23,15 +24,10 @@ use tiertrack_protocol::backlog::Items;
 use tiertrack_protocol::message::{BacklogId, HubToRoot, Received};
 use tiertrack_protocol::retention::oldest_kept;
 use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::timing::{FOLLOW_UP_WAIT, GIVE_UP, LONGEST_WAIT_FOR_SPARE, PIECES_KEPT, TODAY_LAGS};
+use tiertrack_protocol::timing::{FOLLOW_UP_WAIT, GIVE_UP, PIECES_KEPT, TODAY_LAGS};
 use tiertrack_protocol::validate::{Fault, MOST_STAGED};
 
-/// Each piece waits for the last to be acknowledged, and is sized by what that cost to take an eighth of the hub's share of a
-/// minute, within these bounds. One that goes just as the spare budget runs out then still leaves room for reports.
-const PIECE_BYTES: RangeInclusive<usize> = 300..=16_000;
-/// While routine reports leave no spare budget at all, a piece takes this part of the share instead.
-const TRICKLE_SHARE: usize = 32;
-/// The first is the smallest, unless the share allows more. The largest takes a few hundredths of a second to encode.
+/// The first piece is the smallest, unless the share allows more. The largest takes a few hundredths of a second to encode.
 const PIECE_ENTRIES: RangeInclusive<usize> = 1000..=20_000;
 
 /// The pieces that a depot has sent ahead of a report. They outlast its link, and its parking.
@@ -55,7 +51,7 @@ pub(super) struct Backlog {
     pub id: BacklogId,
     items: Items<Cell>,
     piece: usize,
-    moved_at: Mono,
+    came_at: Mono,
     /// When the root was known to have it all.
     pub staged_at: Option<Mono>,
 }
@@ -66,7 +62,7 @@ impl Backlog {
         let mut digest = Xxh3::with_seed(from.cast_unsigned());
         items.digest(0..items.len(), &mut digest);
         let id = BacklogId { depot, through: ahead.cursor().time, digest: digest.digest() };
-        Backlog { ahead, id, items, piece: *PIECE_ENTRIES.start(), moved_at: clock, staged_at: None }
+        Backlog { ahead, id, items, piece: *PIECE_ENTRIES.start(), came_at: clock, staged_at: None }
     }
 }
 
@@ -139,8 +135,7 @@ impl Hub {
     /// Sends the next piece, or publishes a backlog whose pieces are all at the root. The root keeps one for each hub.
     pub(crate) fn stage_backlog(&mut self) {
         let (clock, has_spare) = (self.clock, self.has_spare_budget());
-        let has_reported = self.schedule.has_reported(self.beat());
-        self.spare_at = if has_spare { clock } else { self.spare_at };
+        self.backlogs.pass_time(clock, has_spare, self.members.first(MemberIndex::Staging).is_some());
         if clock >= self.arriving_until {
             let idle = self.arriving.extract_if(.., |_, arriving| clock - arriving.heard_at >= PIECES_KEPT);
             // Its next report would lack them.
@@ -149,37 +144,38 @@ impl Hub {
             }
             self.arriving_until = self.arriving.values().map(|it| it.heard_at).min().unwrap_or(clock) + PIECES_KEPT;
         }
-        let Some(stream) = self.stream.as_mut().filter(|stream| !stream.has_piece_in_flight()) else { return };
+        let Some(stream) = self.stream.as_ref().filter(|stream| !stream.has_piece_in_flight()) else { return };
         if self.members.first(MemberIndex::Published).is_some() {
             return;
         }
         let sent = |id| stream.staged.filter(|staged| staged.0 == id).map_or(0, |staged| staged.1);
         let staging = self.members.find(MemberIndex::Staging, ALL_TIME);
         let members = staging.iter().map(|depot| &self.members[depot]).filter(|member| member.is_adopted());
-        let waiting = members.filter_map(|member| Some((member.backlog.as_ref()?.id, member)));
-        let Some((id, _)) = waiting.min_by_key(|(id, member)| (sent(*id) == 0, member.reported_at())) else {
-            return;
-        };
-        let member = self.members.get_mut(&id.depot).expect("it was there a moment ago");
-        let Some(Backlog { items, piece, moved_at, staged_at, .. }) = member.backlog.as_deref_mut() else { return };
-        if sent(id) >= items.len() {
-            return self.publish_if_due(id);
-        }
+        let waiting = members.filter_map(|member| member.backlog.as_ref());
+        let waiting =
+            waiting.map(|it| Waiting { id: it.id, items: it.items.len(), sent: sent(it.id), since: it.came_at });
+        let Some(next) = self.backlogs.next(&Vec::from_iter(waiting)) else { return };
+        if next.sent >= next.items { self.publish_if_due(next.id) } else { self.send_piece_if_due(next) }
+    }
+
+    fn send_piece_if_due(&mut self, next: Waiting) {
+        let due = self.piece_due(&next).zip(self.uplink.root_clock());
+        let member = self.members.get_mut(&next.id.depot).expect("it was there a moment ago");
+        let Some(Backlog { items, piece, staged_at, .. }) = member.backlog.as_deref_mut() else { return };
         *staged_at = None;
-        // Where routine reports alone use the budget, there will never be any to spare. But they need not be as frequent as that.
-        let is_trickle = clock - self.spare_at >= LONGEST_WAIT_FOR_SPARE && self.schedule.is_prompt_since(*moved_at);
-        // Such a piece follows a report, and does not take the credit that was granted for one.
-        let is_its_turn = has_spare || (has_reported && (is_trickle || clock - *moved_at >= LONGEST_WAIT_FOR_SPARE));
-        if let Some(root_clock) = self.uplink.root_clock().filter(|_| is_its_turn && !self.uplink.is_blocked()) {
-            *moved_at = clock;
-            let bytes = self.share as usize / if is_trickle { TRICKLE_SHARE } else { 8 };
-            let bytes = bytes.clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
-            let range = items.piece(sent(id), (*piece).max(bytes / 4), bytes);
-            let (count, (entries, events)) = (range.len(), items.get(range));
-            let report = stream.stage(id, entries.iter().copied().collect(), events.to_vec(), root_clock.at(clock));
-            let cost = self.uplink.send(&HubToRoot::Report(report), &mut self.out).max(1) as usize;
-            *piece = (count * bytes / cost).min(4 * count).clamp(*PIECE_ENTRIES.start(), *PIECE_ENTRIES.end());
-        }
+        let Some(((bytes, root_clock), stream)) = due.zip(self.stream.as_mut()) else { return };
+        self.backlogs.note_piece(&next, self.clock);
+        let range = items.piece(next.sent, (*piece).max(bytes / 4), bytes);
+        let (count, (entries, events)) = (range.len(), items.get(range));
+        let report =
+            stream.stage(next.id, entries.iter().copied().collect(), events.to_vec(), root_clock.at(self.clock));
+        let cost = self.uplink.send(&HubToRoot::Report(report), &mut self.out).max(1) as usize;
+        *piece = (count * bytes / cost).min(4 * count).clamp(*PIECE_ENTRIES.start(), *PIECE_ENTRIES.end());
+    }
+
+    /// If this depot has a backlog here: the one that is being sent, and how many of its items have gone.
+    pub fn backlog_ahead_of(&self, depot: DepotId) -> Option<(BacklogId, usize)> {
+        self.stream.as_ref()?.staged.filter(|_| self.members.get(&depot).is_some_and(Member::is_staging))
     }
 
     /// Call while the root has the whole of this backlog.

@@ -82,6 +82,8 @@ pub(crate) struct Member {
     /// A report that must not go up at once. And then that backlog, until the root has acknowledged its cursor.
     pub(super) backlog: Option<Box<Backlog>>,
     published: Option<BacklogId>,
+    /// Its own word of an excursion that the root does not cover, and when that came.
+    unlisted: Option<(Time, Mono)>,
     pub loan: Loan,
 
     /// What the root will hold once it has applied everything sent in this generation.
@@ -132,6 +134,7 @@ impl Member {
             batches: VecDeque::new(),
             backlog: None,
             published: None,
+            unlisted: None,
             loan: Loan::none(&config.layout, tuning),
             told: ReportedState::at(place.cursor),
             told_confirmed: None,
@@ -508,7 +511,17 @@ impl Member {
     /// When the first excursion that the root may not have listed was confirmed.
     pub fn first_unlisted(&self) -> Option<Time> {
         let is_new = |event: &&ExcursionEvent| matches!(event.stage, Stage::Confirmed(_) | Stage::Found { .. });
-        self.batches.iter().flat_map(|batch| &batch.2).find(is_new).map(|event| event.at)
+        let reported = self.batches.iter().flat_map(|batch| &batch.2).find(is_new).map(|event| event.at);
+        reported.or(self.unlisted.map(|word| word.0))
+    }
+
+    pub fn hear_unlisted(&mut self, at: Time, clock: Mono) {
+        self.unlisted = self.unlisted.or((at > self.acknowledged).then_some((at, clock)));
+    }
+
+    /// Since when it has had an excursion that it may not report, or that is in a backlog.
+    pub fn holds_excursion_since(&self) -> Option<Mono> {
+        self.unlisted.map(|word| word.1)
     }
 
     fn untold_losses(&self) -> impl Iterator<Item = LostRange> {
@@ -525,6 +538,7 @@ impl Member {
         self.batches.retain(|batch| batch.0 > time);
         self.earlier.retain(|it| it.time >= time);
         self.published.take_if(|id| id.through <= time);
+        self.unlisted.take_if(|word| word.0 <= time);
     }
 
     pub fn must_hold(&self) -> bool {

@@ -2,6 +2,7 @@
 
 pub mod adoption;
 pub mod backlog;
+pub mod backlog_pace;
 pub mod member;
 pub mod report;
 pub mod subtotals;

@@ -5,6 +5,7 @@ use crate::Hub;
 use crate::indexed::ALL_TIME;
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::message::{HubToRoot, tag};
+use tiertrack_protocol::timing::HELD_RETRY;
 
 impl Hub {
     pub(super) fn hear_held(&mut self, conn: Conn) {
@@ -15,8 +16,11 @@ impl Hub {
         link.invite();
     }
 
+    /// An alarm waits for this. So with no budget to spare it still goes, once for each round of tries.
     pub(crate) fn send_held(&mut self) {
-        if !self.held.is_empty() && self.uplink.is_free() && self.has_spare_budget() {
+        let is_its_turn = self.has_spare_budget() || self.clock >= self.held_told_at + HELD_RETRY;
+        if !self.held.is_empty() && self.uplink.is_free() && is_its_turn {
+            self.held_told_at = self.clock;
             let held = std::mem::take(&mut self.held);
             self.uplink.send(&HubToRoot::Held(held.into_iter().collect()), &mut self.out);
         }

@@ -93,6 +93,9 @@ impl Hub {
                 self.check_lead(conn, report.cursor)?;
                 self.hear_report(conn, report)?
             }
+            (DepotToHub::Unlisted(at), Stage::Opened | Stage::Flowing) => {
+                member.into_iter().for_each(|member| member.hear_unlisted(at, clock))
+            }
             (DepotToHub::Lead(lead), Stage::Welcomed) => self.hear_lead(conn, lead)?,
             // It may have an excursion.
             (DepotToHub::Report(_), Stage::Idle) if link.is_quiet() => link.application.skip_queue(),
@@ -170,6 +173,7 @@ fn wants_heartbeat(message: &DepotToHub) -> bool {
                 | DepotToHub::Legend(_)
                 | DepotToHub::Echo(_)
                 | DepotToHub::Lead(_)
+                | DepotToHub::Unlisted(_)
                 | DepotToHub::WantWarrant(_)
                 | DepotToHub::Fetch(_)
                 | DepotToHub::Totals(_)

@@ -28,7 +28,12 @@ impl Hub {
         // One with too little leeway to skip a beat is gathered like any other.
         let is_quiet = member.rest(self.tuning) > Duration::ZERO;
         let has_excursion = report.excursions.iter().any(|it| it.stage != tiertrack_query::Stage::Continuing);
+        let has_filled = report.cursor.filling.filled > member.latest().cursor().filling.filled;
+        let entries = report.entries.len() + pieces.as_ref().map_or(0, |pieces| pieces.entries.len());
         member.take_report(depot, (pieces, report), self.tuning, (horizon, today), clock)?;
+        if has_filled {
+            self.past.settle(depot, entries);
+        }
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
         let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
         let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);

@@ -42,6 +42,10 @@ impl Schedule {
         self.reported_at[1] > since && self.reported_at[0] - self.reported_at[1] <= PROMPT_REPORTS
     }
 
+    pub fn has_reported_since(&self, since: Mono) -> bool {
+        self.reported_at[0] > since
+    }
+
     pub fn has_reported(&self, beat: i64) -> bool {
         self.reported >= beat
     }

@@ -1,4 +1,4 @@
-//! Word of depots that have new excursions, ahead of a report that is waiting for credit.
+//! Word of depots that have new excursions, ahead of a report that is waiting for credit, or behind a backlog.
 //!
 //! A report has every event up to its cursors, which in a wide thaw may be minutes of the traffic limit. This takes 20 bytes for each depot.
 
@@ -29,10 +29,12 @@ impl Hub {
         let (clock, uplink) = (self.clock, &mut self.uplink);
         let Some(link) = uplink.links.iter_mut().find(|link| Some(link.conn) == uplink.active) else { return };
         let Unlisted { looked_at, named, unsent } = &mut link.unlisted;
-        if uplink.blocked_at.is_some_and(|at| clock - at >= STALE_AFTER) && clock - *looked_at >= self.tuning.beat {
+        let is_long = |since: Option<Mono>| since.is_some_and(|at| clock - at >= STALE_AFTER);
+        if clock - *looked_at >= self.tuning.beat {
             *looked_at = clock;
             named.retain(|depot, at| self.members.get(depot).is_some_and(|member| member.acknowledged() < *at));
             let others = self.members.iter().filter(|(depot, _)| !named.contains_key(depot));
+            let others = others.filter(|(_, it)| is_long(uplink.blocked_at) || is_long(it.holds_excursion_since()));
             unsent.extend(others.filter_map(|(&depot, member)| Some((depot, member.first_unlisted()?))));
             named.extend(unsent.iter().copied());
         }

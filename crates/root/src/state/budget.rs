@@ -27,16 +27,15 @@ use self::minute::{Minute, WINDOW};
 use self::standstills::Standstills;
 use tiertrack_protocol::credit::Credit;
 use tiertrack_protocol::message::Usage;
-use tiertrack_protocol::packets::{DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, IN_USE_PERCENT};
+use tiertrack_protocol::packets::{DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, IN_USE_PERCENT, SPARE_PERCENT};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{ANSWER, LEAST_FRESHNESS, MINUTE, ROOT_TO_HUB_HEARTBEAT, TICK, WIRED_LOSS};
 
 /// Rates are judged over no less than this.
 const SHORT_WINDOW: Duration = Duration::from_secs(10);
-/// Of the limit: the margin for resent packets, the most that is kept for dials, and how far spare work may fill it.
+/// Of the limit: the margin for resent packets, and the most that is kept for dials.
 const MARGIN_PERCENT: u64 = 3;
 const DIAL_PERCENT: u64 = 10;
-pub(super) const SPARE_PERCENT: u64 = 65;
 
 /// The limit, and what it is shared among.
 #[derive(Clone, Copy)]

@@ -3,8 +3,8 @@
 use tiertrack_query::{Problems, QueryText};
 
 use super::State;
-use super::budget::SPARE_PERCENT;
 use tiertrack_protocol::answers::{CostEstimate, Status};
+use tiertrack_protocol::packets::SPARE_PERCENT;
 
 impl State {
     /// Changes nothing. It refuses a query that cannot be compiled, as saving it would.

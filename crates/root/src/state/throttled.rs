@@ -25,8 +25,8 @@ impl State {
     /// Whether a depot that is stale may be so for want of budget.
     pub(crate) fn is_held_up_by_limit(&self, depot: DepotId) -> bool {
         let record = &self.depots[depot as usize];
-        // A new process's wait for the place ends only once the root has heard from every hub.
-        let is_successor_late = record.ownership.is_changing_hands(self.ticks)
+        // A new process's wait for the place ends only once the root has heard from every hub. To restored roots, any process may be new.
+        let is_successor_late = (record.ownership.is_changing_hands(self.ticks) || self.placement.has_request(depot))
             && self.budget.was_any_refused(self.now - STALE_AFTER - OWNER_HOLD);
         self.has_waited(depot) || self.began_late(depot) || self.awaits_a_dial(depot) || is_successor_late
     }

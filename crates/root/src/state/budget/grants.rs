@@ -148,7 +148,7 @@ impl Budget {
             account.waiting_since = account.waiting_since.or(Some(now)).filter(|_| is_waiting || goes_on);
             let is_due = |credit| is_waiting || is_low(&credit) || account.dial_debt > 0 || addressed.contains(&hub);
             if account.credit.is_some_and(is_due) {
-                queue.push((account.turn(), hub));
+                queue.push((account.turn(now), hub));
             }
         }
         if queue.is_empty() {
@@ -250,7 +250,12 @@ impl Account {
     }
 
     /// Its place in the queue for the surplus. A held message keeps its hub's reports back, so those go first, from the smallest.
-    fn turn(&self) -> (u64, Mono) {
+    /// Smaller ones may never stop coming, so ahead of all go those that have long waited and sent nothing.
+    fn turn(&self, now: Mono) -> (u64, Mono) {
+        let stalled_at = self.waiting_since.map(|since| since.max(self.spent_at));
+        if let Some(at) = stalled_at.filter(|&at| now - at >= SHORT_WINDOW) {
+            return (0, at);
+        }
         let held = self.credit.map(|credit| credit.shortfall()).filter(|&bytes| bytes > 0);
         (held.unwrap_or(u64::MAX), self.waiting_since.unwrap_or(Mono::NEVER))
     }

@@ -202,3 +202,16 @@ fn a_standby_link_is_paid_for_while_another_hub_takes_all_of_the_surplus() {
     fleet.run_until(100).budget.owe_handshake(1);
     assert_eq!(fleet.run_until(103).budget.accounts[&1].dial_debt, 0);
 }
+
+#[test]
+fn a_large_message_is_served_in_its_turn_though_smaller_ones_keep_coming() {
+    let mut fleet = Fleet::new(LIMIT, &[300; 4]);
+    fleet.run_until(70).hold(0, 500_000);
+    let mut moved_at = 70;
+    for second in 71..400 {
+        let left = fleet.held.clone();
+        (1..4).filter(|&hub| left[hub as usize] == 0).for_each(|hub| fleet.hold(hub, 3000));
+        moved_at = if fleet.run_until(second).held[0] < left[0] { second } else { moved_at };
+        assert!(second < 140 || second - moved_at <= 20, "it has had nothing from {moved_at} s to {second} s");
+    }
+}
