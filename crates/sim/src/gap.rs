@@ -40,7 +40,7 @@ pub enum Gap {
     /// A second machine or link failed while a depot was being moved from the first, and it was stale for a few seconds:
     /// `known_issue_silent_failures_in_a_row_leave_a_depot_stale`
     StaleInDoubleFault,
-    /// Under a limit that is tighter than the default, `throttled` excused a stale depot though the limit was not in use:
+    /// Under a limit of a few handshakes a minute, hubs were `throttled` though the limit was not in use:
     /// `known_issue_after_failures_reports_stop_a_little_below_three_quarters_of_the_limit`
     ThrottledBelowThreeQuarters,
 }

@@ -7,7 +7,8 @@ use tiertrack_protocol::{Conn, Effect, Tuning};
 use tiertrack_query::Millis;
 
 use super::clock::Instant;
-use super::net::Arrival;
+use super::net::{Arrival, Net};
+use super::roster::Node;
 
 const MINUTE: Instant = 60_000;
 /// "A fleet with under 1,500 sensors a hub is allowed 480 bytes/s a hub", at a limit of 2%.
@@ -29,26 +30,29 @@ pub struct Ingress {
     on_links: Meter,
     /// The limit in bytes a second, and when ingress last ran at half of that, and at three quarters.
     limit: f64,
-    is_tighter: bool,
     at_half: Option<Instant>,
     at_three_quarters: Option<Instant>,
     /// By hub, when the current burst of segments from a root last grew, and its bytes.
     bursts: BTreeMap<usize, (Instant, u64)>,
+    /// By the root's number for each.
+    links: BTreeMap<Conn, Link>,
+}
+
+/// What a root's kernel counts.
+#[derive(Default)]
+struct Link {
+    ip_bytes: u64,
+    /// What has yet to arrive of each write, and the count once it has.
+    writes: VecDeque<(usize, u64)>,
 }
 
 impl Ingress {
     /// Takes note of the contract's limit.
     pub fn set_limit(&mut self, at: Instant, tuning: Tuning, hubs: usize) {
         let limit = |ppm: u64| BYTES_A_HUB_PER_PPM * ppm as f64 * hubs as f64;
-        (self.limit, self.is_tighter) = (limit(tuning.limit_ppm), tuning.limit_ppm < Tuning::default().limit_ppm);
+        self.limit = limit(tuning.limit_ppm);
         self.all.limits.push_back((at, limit(tuning.limit_ppm.max(Tuning::default().limit_ppm))));
         self.on_links.limits.push_back((at, self.limit));
-    }
-
-    /// Whether `throttled` waives promise 6. The contract's rule is for the contract's limit. Under a tighter one, what must
-    /// be kept back for handshakes can be over a quarter of it.
-    pub fn excuses_throttling(&self, now: Instant) -> bool {
-        self.is_tighter || self.is_in_use(now)
     }
 
     /// How much of the limit the last minute has used.
@@ -57,7 +61,7 @@ impl Ingress {
         minute.sum::<u64>() as f64 / (0.6 * self.limit)
     }
 
-    /// The contract's rule.
+    /// Whether `throttled` waives promise 6.
     pub fn is_in_use(&self, now: Instant) -> bool {
         self.at_three_quarters.is_some_and(|at| now - at <= LATELY)
     }
@@ -68,8 +72,19 @@ impl Ingress {
     }
 
     /// Counts one step of a hub: what its kernel and TLS sent in reply to `arrival`, and then its own actions.
-    pub fn count(&mut self, at: Instant, hub: usize, arrival: &Arrival, actions: &[Effect]) -> Result<()> {
-        let on_links = self.cost_of_hearing(at, hub, arrival) + actions.iter().map(cost_of_sending).sum::<u64>();
+    pub fn count(&mut self, at: Instant, hub: usize, net: &Net, arrival: &Arrival, actions: &[Effect]) -> Result<()> {
+        let of_hearing = self.cost_of_hearing(at, hub, arrival);
+        let at_root = |conn| net.other_end(Node::Hub(hub), conn).filter(|_| is_to_a_root(conn));
+        if let Arrival::Received(conn, _) = arrival {
+            at_root(*conn).into_iter().for_each(|conn| self.links.entry(conn).or_default().ip_bytes += of_hearing);
+        }
+        for action in actions {
+            let Effect::Send(conn, bytes) = action else { continue };
+            let Some(link) = at_root(*conn).map(|conn| self.links.entry(conn).or_default()) else { continue };
+            link.ip_bytes += cost_of_sending(action);
+            link.writes.push_back((bytes.len(), link.ip_bytes));
+        }
+        let on_links = of_hearing + actions.iter().map(cost_of_sending).sum::<u64>();
         let dials = actions.iter().filter(|action| matches!(action, Effect::Dial(..))).count() as u64;
         let bytes = on_links + SYN * dials + if matches!(arrival, Arrival::Connected(_)) { HANDSHAKE } else { 0 };
         if bytes == 0 {
@@ -82,6 +97,16 @@ impl Ingress {
         self.at_half = if rate >= 0.5 * self.limit { Some(at) } else { self.at_half };
         self.at_three_quarters = if rate >= 0.75 * self.limit { Some(at) } else { self.at_three_quarters };
         Ok(())
+    }
+
+    /// Call when so many bytes reach a root. Returns its kernel's count for that link, which the daemon passes on too.
+    pub fn arrive(&mut self, conn: Conn, bytes: usize) -> Option<u64> {
+        let writes = &mut self.links.get_mut(&conn)?.writes;
+        let (left, total) = writes.front_mut()?;
+        *left = left.saturating_sub(bytes);
+        let count = SYN + HANDSHAKE + *total - *left as u64;
+        writes.pop_front_if(|write| write.0 == 0);
+        Some(count)
     }
 
     /// The kernel acknowledges every second segment, and the end of each burst of them.

@@ -54,6 +54,7 @@ mod script;
 mod sensors;
 mod site;
 mod staff;
+mod starvation;
 mod storage;
 mod survivors;
 mod tap;

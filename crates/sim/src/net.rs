@@ -185,6 +185,11 @@ impl Net {
             .filter(move |it| others.iter().any(|&other| it.applies(hub, other) || it.applies(other, hub)))
     }
 
+    /// The number that this connection has at its other end.
+    pub fn other_end(&self, node: Node, conn: Conn) -> Option<Conn> {
+        self.sides.get(&(node, conn)).map(|&(link, side)| self.links[&link][1 - side].conn)
+    }
+
     /// Whether `node` thinks that it has a connection to `other`, or is dialling one.
     pub fn is_linked(&self, node: Node, other: Node) -> bool {
         self.sides_of(node).iter().any(|&(link, side)| self.links[&link][1 - side].node == other)

@@ -26,8 +26,8 @@ pub struct Demands {
     /// Bits by depot: those that must not be stale.
     pub fresh: u64,
     pub current_rows: bool,
-    /// Bits by depot: those whose own rows need not be, since its clones have just changed places.
-    pub changing_hands: u64,
+    /// Bits by depot: those whose own rows need not be, since its clones have just changed places, or its disk is full.
+    pub held_up: u64,
     /// Bits by depot: those that a row with a `for` need not cover yet.
     pub slow_to_look_back: u64,
     /// The root knows enough to say who is stale: it would not answer 503.
@@ -166,7 +166,7 @@ impl Oracle {
             retirements: &self.retirements,
             additions: &self.additions,
             must_be_current: demands.current_rows,
-            changing_hands: demands.changing_hands,
+            held_up: demands.held_up,
             slow_to_look_back: demands.slow_to_look_back,
         };
         let names = || answers.answers.iter().map(|answer| &answer.query);

@@ -59,6 +59,9 @@ pub struct Plan {
     pub steps: Vec<(Millis, Action)>,
     pub ending: Ending,
     pub forbidden: Vec<Gap>,
+    /// Of the two gaps that excuse no seed, those that a case is known to meet.
+    #[serde(default)]
+    pub tolerated: Vec<Gap>,
     /// This depot loses its disk once the network is at rest.
     pub rebuilt_at_rest: Option<usize>,
 }
@@ -100,6 +103,7 @@ impl Plan {
             steps: Vec::new(),
             ending: Ending::Healed,
             forbidden: Vec::new(),
+            tolerated: Vec::new(),
             rebuilt_at_rest: None,
             unless: None,
             has_staff: false,
@@ -153,6 +157,7 @@ impl Plan {
             steps: Vec::new(),
             ending,
             forbidden: Vec::new(),
+            tolerated: Vec::new(),
             unless: None,
             has_staff: false,
             has_pagers: false,

@@ -64,6 +64,16 @@ impl Progress {
         self.paths.iter_mut().filter(|(path, _)| is_hit(path.0)).for_each(|(_, since)| *since = now);
     }
 
+    /// Since when a depot has had an unbroken path through one of these hubs.
+    pub fn has_had_path_since(&self, depot: usize, hubs: &[usize]) -> Option<Instant> {
+        hubs.iter().filter_map(|&hub| self.paths.get(&(depot, hub))).min().copied()
+    }
+
+    /// Until when it was last known to be waiting for room on its disk, or for a neighbour.
+    pub fn has_waited_until(&self, depot: usize) -> Option<Instant> {
+        self.full_until.get(&depot).max(self.waited_until.get(&depot)).copied()
+    }
+
     pub fn disturb(&mut self, now: Instant) {
         self.disturbed_at = now;
     }
@@ -138,7 +148,10 @@ impl World {
 
     pub fn demands(&mut self, answers: &Answers) -> Demands {
         self.note_wait_for_hubs();
-        let may_throttle = !answers.throttled.is_empty() && self.ingress.excuses_throttling(self.now);
+        let is_in_use = self.ingress.is_in_use(self.now);
+        let may_throttle = !answers.throttled.is_empty()
+            && (is_in_use || self.plan.tolerated.contains(&Gap::ThrottledBelowThreeQuarters));
+        self.oracle.gaps.extend((may_throttle && !is_in_use).then_some(Gap::ThrottledBelowThreeQuarters));
         if may_throttle {
             self.progress.disturb(self.now);
         }
@@ -227,12 +240,6 @@ impl World {
         let has_changed_hands = fresh & may_lag & lately(&self.progress.changed_hands_at);
         self.oracle.gaps.extend((fresh & stale & has_changed_hands != 0).then_some(Gap::StaleAtChangeOfHands));
         fresh &= !was_stuck & !has_waited & !has_changed_hands;
-        let is_throttled = |depot| source(depot).is_some_and(|it| answers.throttled.iter().any(|hub| it.hub == hub));
-        let excused = bits(&|depot| source(depot).is_some_and(|it| waits_with_backlog(depot, it)));
-        if may_throttle && connected & stale & bits(&is_throttled) & !excused != 0 && !self.ingress.is_in_use(self.now)
-        {
-            self.oracle.gaps.insert(Gap::ThrottledBelowThreeQuarters);
-        }
         // Known gap. A depot is stale from about 7 s after its coverage, and each silent failure can take 4 s of that.
         let in_double_fault = bits(&|depot| {
             let age = source(depot).filter(|it| it.stale).and_then(|it| Some(answers.time - it.covered_to?));
@@ -240,18 +247,19 @@ impl World {
                 age < LONGEST_IN_DOUBLE_FAULT && self.failures[1] >= Some(self.now - age - JUST_BEFORE)
             })
         });
-        if fresh & in_double_fault != 0 {
+        if fresh & in_double_fault != 0 && self.plan.tolerated.contains(&Gap::StaleInDoubleFault) {
             self.oracle.gaps.insert(Gap::StaleInDoubleFault);
             fresh &= !in_double_fault;
         }
-        let current_rows = (fresh | has_changed_hands & !was_stuck & !has_waited) & !was_full == working
+        let held_up = has_changed_hands | connected & was_full;
+        let current_rows = (fresh | held_up) & !has_waited == working
             && self.now - self.progress.disturbed_at >= PATIENCE + self.oracle.roster.most_leeway();
         // Lost packets are a fault too, if enough come together to make depots move.
         let has_just_moved = self.plan.weather.loss_percent > 0 && self.progress.moved_at > Some(self.now - AFTER_MOVE);
         Demands {
             fresh,
             current_rows,
-            changing_hands: has_changed_hands,
+            held_up,
             slow_to_look_back: self.slow_to_look_back(),
             can_judge: self.control.can_judge(self.now),
             root_was_away_at: self.progress.root_started_at.max(self.progress.root_was_away_at),

@@ -411,7 +411,7 @@ impl Rewinds {
 
     fn check_rows(&mut self) -> Result<()> {
         let answers = self.answers()?;
-        if !answers.throttled.is_empty() && self.world.ingress.excuses_throttling(self.world.now) {
+        if !answers.throttled.is_empty() && self.world.ingress.is_in_use(self.world.now) {
             self.throttled_at = Some(self.world.now);
         }
         let lost = answers.sources.iter().find(|source| !source.lost.is_empty() || source.reset_at.is_some());

@@ -35,13 +35,13 @@ pub struct Scene<'a> {
     pub additions: &'a BTreeMap<(usize, usize), (Version, Time)>,
     /// Every depot has had a path for long enough that promise 6 applies to rows.
     pub must_be_current: bool,
-    pub changing_hands: u64,
+    pub held_up: u64,
     pub slow_to_look_back: u64,
 }
 
 impl Scene<'_> {
     fn demands_current(&self, group: &Group) -> bool {
-        self.must_be_current && group.members.iter().all(|it| self.changing_hands >> it.0 & 1 == 0)
+        self.must_be_current && group.members.iter().all(|it| self.held_up >> it.0 & 1 == 0)
     }
 
     /// When the last of some depots' sensors was retired, if all have been.

@@ -33,6 +33,7 @@ use super::plan::Plan;
 use super::progress::Progress;
 use super::roster::Node;
 use super::site::Site;
+use super::starvation::Movements;
 use super::storage::RootBackup;
 use super::tap::{Tap, Tracer};
 use super::timekeeping::{Occasion, Timekeeping};
@@ -85,6 +86,7 @@ pub struct World {
     pub histories: Histories,
     pub oracle: Oracle,
     pub progress: Progress,
+    pub movements: Movements,
     pub reach: Reach,
     pub timekeeping: Timekeeping,
     /// The next restore takes the last.
@@ -136,6 +138,7 @@ impl World {
             failures: [None; 2],
             oracle: Oracle::new(plan.roster.clone(), &plan.questions, &plan.rules),
             progress: Progress::default(),
+            movements: Movements::default(),
             reach: Reach::default(),
             timekeeping: Timekeeping::new(),
             root_backups: Vec::new(),
@@ -350,6 +353,7 @@ impl World {
         self.check_copies()?;
         self.check_holes()?;
         self.check_intake()?;
+        self.check_starvation()?;
         self.control.state.assert_invariants();
         self.control.state.audit_allowances(false).map_err(|why| anyhow!("allowance is overdrawn: {why}"))
     }
@@ -417,7 +421,17 @@ impl World {
         self.forger.iter_mut().filter(|forger| forger.node == node).for_each(|forger| forger.hear(metered));
         let now = self.clock(node).to_owned().now(self.now);
         let effects = match node {
-            Node::Root(root) => self.control.step(self.now, root, &arrival),
+            Node::Root(root) => {
+                if let (Arrival::Received(conn, bytes), Some(sessions)) =
+                    (&arrival, &mut self.control.roots[root].sessions)
+                {
+                    self.ingress
+                        .arrive(*conn, bytes.len())
+                        .into_iter()
+                        .for_each(|total| sessions.measured(*conn, total));
+                }
+                self.control.step(self.now, root, &arrival)
+            }
             Node::Hub(hub) => {
                 let process = self.relays[hub].process.as_mut().expect("only a running hub is stepped");
                 let effects = process.step(now, arrival.event());
@@ -471,7 +485,7 @@ impl World {
         let (debt, (minute, age)) = (process.dial_debt(), process.minute());
         self.relays[hub].dial_debt = Some((debt, self.now));
         self.relays[hub].minute = Some((minute, self.now - age.as_millis()));
-        let verdict = self.ingress.count(self.now, hub, metered, &effects.actions).and(saved);
+        let verdict = self.ingress.count(self.now, hub, &self.net, metered, &effects.actions).and(saved);
         self.unless_lied_to(verdict)?;
         self.start_writes(hub);
         self.perform(Node::Hub(hub), effects)?;
@@ -559,6 +573,7 @@ impl World {
         }
         self.terms_begun += u64::from(matches!(proposal.command.message(), Some(HubToRoot::Report(it)) if it.seq == 1));
         self.note_for_pagers(&proposal.command);
+        self.movements.note(&proposal.command);
         let occasion = Occasion::of(&proposal.command);
         let applied = self.control.apply(proposal.command);
         ensure!(!matches!(applied.outcome, Outcome::Refused(_)), "a good change was refused: {:?}", applied.outcome);

@@ -406,9 +406,9 @@ fn a_backlog_that_a_restore_brings_back_is_not_sent_out_of_the_minute_before_the
 }
 
 #[test]
-#[should_panic(expected = "% with 500 windows")]
+#[should_panic(expected = "% with ")]
 fn known_issue_a_restore_just_after_a_backlog_takes_a_minute_past_78_percent() {
-    bring_back_a_backlog(500, 0);
+    (500..700).step_by(20).for_each(|windows| bring_back_a_backlog(windows, 0));
 }
 
 /// The backlog had a right to half of the limit, and the restore then wants more than the rest.
@@ -435,4 +435,48 @@ fn a_batch_that_is_too_wide_and_newest_first_is_logged_whole_in_parts() {
         parts.push(receipt.accepted);
     }
     assert_eq!(parts, [5000, 5000, 2000]);
+}
+
+#[test]
+fn an_excursion_behind_a_backlog_is_heard_of() {
+    let mut plan = Plan { has_staff: true, ..plan(2, 8, by_sensor(600_000)) };
+    plan.rules.insert("x0".to_owned(), Rule { condition: Condition::Between(500, 600), held_for: 5000 });
+    let mut world = network(plan, 1);
+    let unlisted = |world: &World| world.control.state.depots_with_unlisted_excursions().count();
+    upload(&mut world, 0, 1..2000, 600_000);
+    for wait in [20_000, 5000] {
+        world.run_for(wait).unwrap();
+        assert_eq!(unlisted(&world), 0);
+        world.send(0, &[Reading { sensor: 0, time: EPOCH + world.now, value: 550_000 }]).unwrap();
+    }
+    world.run_for(16_000).unwrap();
+    assert_eq!((unlisted(&world), world.shown.0.sources[0].readings), (1, 0), "the root has not heard");
+    deliver(&mut world, 1, 8 * 1999 + 2, |_, _| {});
+    world.run_for(1000).unwrap();
+    assert_eq!((unlisted(&world), world.control.state.excursions().unacknowledged()), (0, 1));
+}
+
+/// The hub has no credit left after any report.
+#[test]
+fn a_backlog_arrives_though_its_hub_is_always_throttled() {
+    let mut plan = plan(30, 4, by_sensor(600_000));
+    plan.questions.extend(super::budget::costly().zip(1..).map(|(it, no)| (format!("q{no}"), it)));
+    plan.tuning.limit_ppm = 8000;
+    let mut world = network(plan, 1);
+    (1..30).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Walk }, 0));
+    world.run_for(60_000).unwrap();
+    upload(&mut world, 0, 1..200, 600_000);
+    deliver(&mut world, 30, 4 * 199, |_, _| {});
+    assert!(!world.shown.0.throttled.is_empty());
+}
+
+#[test]
+fn a_short_backlog_does_not_wait_for_the_end_of_a_long_one() {
+    let mut world = network(plan(3, 8, by_sensor(600_000)), 2);
+    upload(&mut world, 0, 1..2000, 600_000);
+    world.run_for(20_000).unwrap();
+    upload(&mut world, 1, 1..100, 600_000);
+    world.run_for(30_000).unwrap();
+    assert_eq!([0, 1].map(|depot| world.shown.0.sources[depot].readings), [0, 8 * 99]);
+    deliver(&mut world, 1, 8 * 1999, |_, _| {});
 }

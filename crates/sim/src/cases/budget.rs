@@ -10,6 +10,7 @@ use tiertrack_protocol::time::Duration;
 use super::fixtures::{count, now, put_query};
 use super::{HOME, after, assert_all_fresh_through, calm};
 use crate::action::Action;
+use crate::gap::Gap;
 use crate::net::Host;
 use crate::plan::Plan;
 use crate::question::{Aggregate, Bound, Column, Condition, Question};
@@ -127,6 +128,7 @@ fn a_throttled_hub_parks_an_absent_depot_within_a_minute() {
 fn a_copy_does_not_take_the_place_of_a_depot_whose_move_is_waiting_for_budget() {
     for (away, gap) in [(8000, 0), (8000, 8000), (20_000, 0), (20_000, 8000)] {
         let mut world = network_of(3, 60, 2500, Temper::Walk, costly());
+        world.plan.tolerated = vec![Gap::ThrottledBelowThreeQuarters];
         after(&mut world, Action::Cut { node: HOME, other: None, delay: None, deaf: true, mute: false }, away);
         after(&mut world, Action::Mend { node: HOME }, gap);
         (0..60).step_by(10).for_each(|depot| world.switch_on_copy(depot, None).unwrap());

@@ -101,6 +101,7 @@ fn take_turns(latency: i64, seed: u64) -> anyhow::Result<World> {
 fn a_copy_that_runs_briefly_raises_an_alarm_however_short_the_budget() {
     for phase in (0..24_000).step_by(6000) {
         let mut world = network_of(2, 60, 1000, Temper::Walk, costly());
+        world.plan.tolerated = vec![Gap::ThrottledBelowThreeQuarters];
         world.run_for(30_000 + phase).unwrap();
         assert!(copy_raises_alarm(&mut world, 12_000), "{phase}");
     }
@@ -111,6 +112,7 @@ fn a_copy_that_runs_briefly_raises_an_alarm_however_short_the_budget() {
 fn a_copy_costs_no_reading_however_long_its_move_waits_for_budget() {
     for wait in [0, 30_000, 60_000] {
         let mut world = network_of(2, 60, 1000, Temper::Walk, costly());
+        world.plan.tolerated = vec![Gap::ThrottledBelowThreeQuarters];
         while world.sites.iter().any(|site| !site.process.as_ref().unwrap().is_admitted()) {
             world.run_for(1000).unwrap();
         }

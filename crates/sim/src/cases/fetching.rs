@@ -60,6 +60,7 @@ fn a_log_is_fetched_through_a_hub_that_has_lost_it_from_a_watcher_that_the_depot
 #[test]
 fn a_log_is_fetched_from_the_far_hub_that_it_last_came_through() {
     let (mut world, far) = (World::new(calm(20, 1), false).unwrap(), 9);
+    world.plan.tolerated = vec![crate::gap::Gap::StaleInDoubleFault];
     world.sites[0].hubs = (0..20).collect();
     after(&mut world, Action::Reboot { depot: 0, error: 0 }, 40_000);
     (0..20).filter(|&hub| hub != far).for_each(|hub| after(&mut world, Action::cut(DEPOT, Some(Node::Hub(hub))), 0));

@@ -71,7 +71,9 @@ fn a_link_that_is_always_slow_errs_towards_stale() {
 fn watch_a_dead_hub_whose_depot_is_off(limit_ppm: u64) {
     let mut plan = Plan::quiet(&[20, 1], 2, costly().zip(0..).map(|(it, no)| (format!("q{no}"), it)).collect());
     plan.tuning.limit_ppm = limit_ppm;
-    let mut world = running(plan);
+    let mut world = World::new(plan, false).unwrap();
+    world.plan.tolerated = vec![Gap::ThrottledBelowThreeQuarters];
+    world.run_for(40_000).unwrap();
     [Node::Depot(20), Node::Hub(1)].into_iter().for_each(|node| after(&mut world, Action::Kill { node }, 30_000));
     let mut is_other_named = false;
     for _ in 0..300 {

@@ -283,7 +283,7 @@ fn depots_leave_a_paused_hub_though_the_leader_is_behind() {
 #[test]
 fn the_first_hub_that_is_asked_has_little_time_to_answer() {
     for seed in [1_043_761, 1_055_935] {
-        let plan = Plan { forbidden: vec![Gap::StaleInDoubleFault], ..with_default_tuning(seed) };
+        let plan = with_default_tuning(seed);
         assert!(super::trial::run(&plan, false).is_ok(), "seed {seed}");
     }
 }
@@ -496,7 +496,7 @@ fn stale_after_a_failure_with(fallbacks: usize, beats_per_heartbeat: i64) -> Vec
     // An odd seed would shuffle the fallbacks.
     for (seed, phase) in (0..10).step_by(2).flat_map(|seed| (0..2000).step_by(250).map(move |phase| (seed, phase))) {
         for fault in [|node| Action::Pause { node }, |node| Action::Unplug { node }] {
-            let mut world = cellular(Plan { seed, tuning, ..calm(4, 4) });
+            let mut world = cellular(Plan { seed, tuning, tolerated: vec![Gap::StaleInDoubleFault], ..calm(4, 4) });
             world.run_for(phase).unwrap();
             let age = EPOCH + world.now - (0..4).map(|depot| world.control.state.cursor(depot).time).min().unwrap();
             (1..=fallbacks).for_each(|hub| after(&mut world, fault(Node::Hub(hub)), 0));

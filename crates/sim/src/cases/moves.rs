@@ -5,7 +5,6 @@ use tiertrack_protocol::time::Duration;
 
 use super::{HOME, after, calm};
 use crate::action::Action;
-use crate::gap::Gap;
 use crate::plan::Plan;
 use crate::question::{Aggregate, Bound, Column, Question};
 use crate::roster::Node;
@@ -15,7 +14,7 @@ use crate::world::World;
 /// Tries `faults` on a network at rest, with no excuse for a double fault.
 fn at_each_phase(plan: &Plan, faults: impl Fn(&mut World)) {
     for phase in (0..4000).step_by(250) {
-        let plan = Plan { seed: phase as u64, forbidden: vec![Gap::StaleInDoubleFault], ..plan.clone() };
+        let plan = Plan { seed: phase as u64, ..plan.clone() };
         let mut world = World::new(plan, false).unwrap();
         world.run_for(40_000 + phase).unwrap();
         faults(&mut world);
@@ -274,7 +273,7 @@ fn a_depot_with_a_new_disk_is_reset_as_soon_as_its_hub_has_set_its_old_values_ap
 
 /// Each silent failure takes up to 3 s to notice, and a depot is stale from 7 s. Only reporting through two hubs at once would help.
 #[test]
-#[should_panic(expected = "StaleInDoubleFault")]
+#[should_panic(expected = "a depot with a path is stale")]
 fn known_issue_silent_failures_in_a_row_leave_a_depot_stale() {
     let mut plan = Plan { commit_delay: 300, ..calm(4, 2) };
     plan.weather.latency = 200;

@@ -1,7 +1,7 @@
 //! Failures that meet a budget which is nearly spent. The oracle holds each minute to the limit, and `throttled` to its terms.
 
 use super::budget::{costly, network_of};
-use super::fixtures::put_rule;
+use super::fixtures::{give_up_on, play, put_rule};
 use super::{HOME, after, assert_all_fresh_through, calm};
 use crate::action::Action;
 use crate::clock::EPOCH;
@@ -105,7 +105,7 @@ fn a_hub_that_is_down_is_tried_on_its_next_link_at_once() {
 
 /// Every sensor has an excursion at once, while one report needs most of a minute.
 fn thaw_during_an_overload(at: i64) {
-    let plan = Plan::quiet(&[4], 200, calm(1, 1).questions).overloaded(16, 0);
+    let plan = Plan { has_staff: true, ..Plan::quiet(&[4], 200, calm(1, 1).questions) }.overloaded(16, 0);
     let mut world = World::new(plan, false).unwrap();
     (0..4).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Walk }, 0));
     put_rule(&mut world, at);
@@ -114,6 +114,8 @@ fn thaw_during_an_overload(at: i64) {
     assert_eq!(unlisted(&world), 0);
     world.run_for(16_000).unwrap();
     assert_eq!(unlisted(&world), 4, "the root has not heard");
+    // Coverage falls ever further behind while the overload lasts.
+    (100..116).filter(|_| at > 60_000).for_each(|number| after(&mut world, Action::DeleteQuery { number }, 1000));
     while unlisted(&world) > 0 {
         world.run_for(1000).unwrap();
         assert!(world.now < 500_000);
@@ -127,7 +129,45 @@ fn every_depots_first_excursion_is_heard_of_while_its_report_waits() {
 }
 
 #[test]
-#[should_panic(expected = "the root has not heard")]
-fn known_issue_a_depot_that_has_been_told_to_hold_tells_of_no_new_excursion() {
+fn a_depot_that_has_been_told_to_hold_tells_of_a_new_excursion() {
     thaw_during_an_overload(120_000);
+}
+
+/// Routine reports leave no budget to spare, and the roots have just been backed up.
+fn with_nothing_to_spare() -> World {
+    let mut plan = calm(1, 2);
+    plan.tuning.limit_ppm = 2700;
+    let mut world = World::new(plan, false).unwrap();
+    world.run_for(120_000).unwrap();
+    assert!(world.ingress.percent(world.now) > 65.0, "{}", world.ingress.percent(world.now));
+    after(&mut world, Action::BackupRoots, 0);
+    world
+}
+
+#[test]
+fn the_roots_hear_of_a_held_depot_though_there_is_never_budget_to_spare() {
+    let mut world = with_nothing_to_spare();
+    (world.has_own_checker, world.histories.may_be_lost) = (true, true);
+    play(&mut world, &[(Action::Relabel { depot: 1, sensor: 1 }, 60_000), (Action::Kill { node: HOME }, 0)]);
+    after(&mut world, Action::RestoreRoots, 5000);
+    give_up_on(&mut world, HOME, 1000);
+    play(&mut world, &[(Action::cut(Node::Depot(1), None), 0), (Action::Relabel { depot: 1, sensor: 0 }, 2000)]);
+    play(&mut world, &[(Action::Start { node: HOME }, 120_000), (Action::Mend { node: Node::Depot(1) }, 60_000)]);
+    assert!(world.control.state.is_held(1));
+}
+
+#[test]
+fn a_history_that_is_waiting_for_credit_is_not_asked_for_again() {
+    let mut world = with_nothing_to_spare();
+    world.has_own_checker = true;
+    (0..8).for_each(|seed| after(&mut world, Action::PutRule { number: 0, seed }, 20_000));
+    after(&mut world, Action::RestoreRoots, 0);
+    let mut wanted = Vec::new();
+    while world.control.state.awaited_hubs().next().is_some() {
+        let before = world.movements.largest_held();
+        world.run_for(10).unwrap();
+        wanted.extend(Some(world.movements.largest_held()).filter(|&it| it != before));
+    }
+    world.run_for(1000).unwrap();
+    assert!(world.movements.largest_held() < 500, "it is sent again: {wanted:?}");
 }

@@ -27,8 +27,7 @@ fn sums_by_sensor(every: i64) -> Plan {
 
 /// Each piece uses up what ten seconds have to spare, though the minute has room for them all.
 #[test]
-#[should_panic(expected = "stale")]
-fn known_issue_a_backlog_of_a_few_pieces_makes_its_depot_stale_under_a_low_limit() {
+fn a_backlog_of_a_few_pieces_does_not_make_its_depot_stale_under_a_low_limit() {
     [6000, 7000].into_iter().for_each(stays_current_through_a_short_backlog);
 }
 
@@ -124,12 +123,21 @@ fn known_issue_a_depot_is_stale_if_its_hub_fails_just_as_its_copy_is_given_a_tur
 }
 
 #[test]
+fn a_new_sliding_row_does_not_wait_for_budget_that_its_empty_windows_do_not_need() {
+    add_a_sliding_row_after(60_000);
+}
+
+#[test]
 #[should_panic(expected = "the new row is late")]
 fn known_issue_a_new_sliding_row_of_many_windows_takes_over_30_s_to_cover_its_depots() {
+    add_a_sliding_row_after(HOUR / 2);
+}
+
+fn add_a_sliding_row_after(millis: i64) {
     let mut plan = Plan::quiet(&[4], 6, [("q0".to_owned(), count(60_000))].into());
     plan.tuning.limit_ppm = 6000;
     let mut world = running(plan);
-    world.run_for(60_000).unwrap();
+    world.run_for(millis).unwrap();
     let time = world.control.time(world.now);
     put_query(&mut world, time, Question { over: Some(10_000_000), group_by: vec![Column::Sensor], ..count(10_000) });
     world.has_own_checker = true;

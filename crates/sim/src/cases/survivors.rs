@@ -4,6 +4,7 @@ use super::fixtures::{BACKUP, CUT, DEPOT, MEND, RESTORE, ROOT, START, WIPE};
 use super::fixtures::{excursion_starts, have_excursion, hushed, plan, play, put_rule, read, running, source};
 use super::{HOME, after};
 use crate::action::Action;
+use crate::gap::Gap;
 use crate::hub_disks::DiskFault;
 use crate::plan::Plan;
 use crate::trial::{self, come_to_rest};
@@ -61,6 +62,8 @@ fn nothing_that_follows_the_return_of_a_backup_counts_a_revived_reading_twice() 
         let story = [(10, CUT), (25, BACKUP), (27, damage), (27, MEND), (47, back), (47, START)];
         plan.steps.iter_mut().for_each(|step| step.0 += 47_000 + wait);
         plan.steps.splice(..0, story.map(|(seconds, action)| (1000 * seconds, action)));
+        let is_tight = plan.tuning.limit_ppm < tiertrack_protocol::Tuning::default().limit_ppm;
+        plan.tolerated.extend(is_tight.then_some(Gap::ThrottledBelowThreeQuarters));
         trial::run(&plan, false).unwrap_or_else(|violation| panic!("seed {}: {}", plan.seed, violation.details));
     }
 }
