@@ -210,3 +210,13 @@ fn record_shapes() {
     let text = live_shapes();
     std::io::Write::write_all(&mut std::fs::File::create_new(SHAPES_FILE).unwrap(), text.as_bytes()).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "release 0.4.0 cannot read past this entry")]
+fn known_issue_going_back_to_0_4_loses_the_changes_after_a_note() {
+    use tiertrack_protocol::history::Act;
+    let is_read = |act: Act| Release::V0_4.decode("Act", &postcard::to_stdvec(&act).unwrap()).is_ok();
+    assert!(is_read(Act::DeleteRule { name: "warm".into() }));
+    let note = Act::Acknowledged { excursions: Vec::new(), titles: String::new(), note: "seen".into(), seen_at: None };
+    assert!(is_read(note), "release 0.4.0 cannot read past this entry");
+}
