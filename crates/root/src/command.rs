@@ -250,6 +250,8 @@ pub enum Outcome {
     Overtaken,
     /// These hubs may have changes that the roots lack, so no other can be made yet.
     Awaiting(Vec<String>),
+    /// This many pending readings were given up with no word from their depot.
+    WrittenOff(u32),
 }
 
 /// Every root hands each one to [`super::Sessions::applied`], in order.

@@ -189,10 +189,13 @@ impl Record {
         };
         let (start, end) = match stage {
             Stage::Explained { from, to, .. } | Stage::ExplainedAtMost { from, to, .. } => {
-                let mut keys = self.overlapping(depot, (sensor, rule, from), to + 1);
-                keys.retain(|key| from <= self.0[key].extent.start);
+                let own = self.overlapping(depot, (sensor, rule, from), to + 1).into_iter().map(|key| (key, stage));
+                let earlier = self
+                    .under_ended_versions(depot, &event)
+                    .into_iter()
+                    .zip(stage.for_earlier_versions().into_iter().cycle());
                 let mut has_changed = false;
-                for key in keys {
+                for (key, stage) in Vec::from_iter(own.chain(earlier).filter(|it| from <= self.0[&it.0].extent.start)) {
                     let mut extent = self.0[&key].extent;
                     extent.explain(stage);
                     has_changed |= extent != self.0[&key].extent;
@@ -290,6 +293,17 @@ impl Record {
         let mut near = run_numbers(numbering, rule, &sensor).iter().flat_map(of_number);
         let (key, it) = near.find(|(_, it)| it.extent.overlaps(start, start + 1))?;
         (!it.is_interrupted || it.is_named_by_roots).then_some((key.2, it))
+    }
+
+    /// The excursions of an event's sensor under the versions of its rule that had ended by then.
+    fn under_ended_versions<L: Log>(&self, depot: &Depot<L>, event: &ExcursionEvent) -> Vec<Key> {
+        let name = depot.numbering.layout.site.rule(event.rule).map(|it| &it.name);
+        let has_ended = |rule| {
+            depot.numbering.layout.site.rule(rule).is_none()
+                || depot.ends_of(rule, event.sensor)[0].is_some_and(|end| end < event.at)
+        };
+        let versions = self.of_stay(&depot.numbering, &event.sensor).filter(move |it| Some(&it.1.rule.name) == name);
+        versions.map(|it| *it.0).filter(move |key| key.1 < event.rule && has_ended(key.1)).collect()
     }
 
     fn of_stay<'a>(

@@ -23,7 +23,9 @@ impl State {
             Change::CallItARestore => self.call_it_a_restore(who, time),
             Change::AcceptClock { root } => self.accept_clock(who, time, root),
             Change::SettlePending { depot, action, chosen } => {
-                self.record_settling((who, time), &depot, action, &chosen)
+                let written_off = self.written_off_by(&depot, action, &chosen);
+                let outcome = self.record_settling((who, time), &depot, action, &chosen);
+                written_off.filter(|_| outcome == Outcome::Done).map_or(outcome, Outcome::WrittenOff)
             }
             Change::GiveUpOnHubs(names) => self.give_up_on_hubs(who, time, names),
             Change::RevokeAgain(_) => self.change_at_once(who, time, change),

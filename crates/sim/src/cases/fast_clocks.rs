@@ -12,8 +12,8 @@ use crate::world::World;
 
 const DEPOT: Node = Node::Depot(1);
 const LEAD: Millis = 12 * HOUR;
-const BOOT_FAST: Action = Action::Reboot { depot: 1, error: LEAD };
-const BOOT_TRUE: Action = Action::Reboot { depot: 1, error: 0 };
+pub(super) const BOOT_FAST: Action = Action::Reboot { depot: 1, error: LEAD };
+pub(super) const BOOT_TRUE: Action = Action::Reboot { depot: 1, error: 0 };
 const MOVE: Action = Action::MoveSensor { depot: 1, sensor: 0, to: 0 };
 
 fn keep_pending(world: &mut World, ahead: Millis) -> Reading {

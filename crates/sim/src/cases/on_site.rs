@@ -10,6 +10,7 @@ use tiertrack_query::Reading;
 use tiertrack_root::{Acknowledgement, Change};
 
 use super::HOME;
+use super::fast_clocks::{BOOT_FAST, BOOT_TRUE};
 use super::fixtures::{
     BACKUP, COLD, CUT, DEPOT, MEND, RESTORE, START, WARM, WIPE, change, delete_rule, hushed, now, plan, play, put_rule,
     read,
@@ -104,8 +105,11 @@ fn a_retired_depot_hands_over_its_notes_with_or_without_readings_and_again_after
 
 #[test]
 fn an_edit_of_a_rule_gives_no_all_clear_while_a_warm_sensors_next_reading_is_due() {
-    for reads_again in [true, false] {
+    for (reads_again, is_log_ahead) in [(true, false), (false, false), (true, true)] {
         let mut world = staffed();
+        if is_log_ahead {
+            play(&mut world, &[(BOOT_FAST, 5000), (BOOT_TRUE, 10_000)]);
+        }
         let open = |world: &World| Vec::from_iter(at_depot(world).into_iter().filter(|it| it.extent.end.is_none()));
         warm_up(&mut world);
         put_rule(&mut world, 6000);

@@ -19,8 +19,10 @@ impl Record {
     ) -> Vec<LocalExcursion> {
         let (numbering, silent_before) = (&depot.numbering, follower.time() - STALE_AFTER);
         let successor = |cut: &LocalExcursion| {
-            let cut_at = cut.extent.end.filter(|&end| cut.extent.is_cut && !cut.is_explained && end > silent_before)?;
+            let cut_at = cut.extent.end.filter(|_| cut.extent.is_cut && !cut.is_explained)?;
             let last = numbering.relabels.newest(cut.sensor, &depot.log.tip().last)?;
+            // A cut has the true date, as a reading has, though the log may be ahead.
+            (cut_at > silent_before.min(last.time - STALE_AFTER)).then_some(())?;
             let is_named = |rule| numbering.layout.site.rule(rule).is_some_and(|it| it.name == cut.rule.name);
             let applies =
                 |it: &&Monitor| it.terms.ended.is_none() && is_named(it.rule) && it.sensors.contains(&last.sensor);

@@ -78,14 +78,9 @@ pub(super) async fn discard(
 /// The audit log comes first, so that no depot ever acts on an order that is not on it.
 async fn settle(root: Root, Admin(who): Admin, action: PendingAction, choice: Choice) -> Result<Response, ApiError> {
     let (depot, chosen) = choice.split()?;
-    let written_off = || {
-        let (depot, chosen) = (depot.clone(), chosen.clone());
-        root.glance(move |state| state.written_off_by(&depot, action, &chosen))
-    };
-    let before = written_off().await;
-    root.change(&who, Change::SettlePending { depot: depot.clone(), action, chosen: chosen.clone() }).await?;
-    if written_off().await == Some(0) {
-        return Ok(Json(PendingList { settled: before.unwrap_or(0), ..PendingList::default() }).into_response());
+    let order = Change::SettlePending { depot: depot.clone(), action, chosen: chosen.clone() };
+    if let tiertrack_root::Outcome::WrittenOff(settled) = root.change(&who, order).await? {
+        return Ok(Json(PendingList { settled, ..PendingList::default() }).into_response());
     }
     let outcome =
         root.inquire(Inquiry::Pending { depot: depot.clone(), action, chosen }, std::time::Instant::now()).await;
