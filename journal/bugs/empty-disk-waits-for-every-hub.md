@@ -8,4 +8,6 @@
 
 **Fix to try.** Give it its sensors and tokens, and keep its readings as pending.
 
-**Still open.** It was found too close to the release of 0.5.0 for that fix to be tried safely.
+**Still open.** A fix was designed, and not built. The root would answer a depot that has no config with a welcome that opens no session, and the depot would log as an old image does.
+That alone trades a 503 for wrong answers. It would reject the readings of a sensor that only the awaited hub knows of, and count again a request whose `Idempotency-Key` it has yet to fetch.
+So the depot must also remember that its config is provisional, and give those two a 503.

@@ -6,6 +6,8 @@
 
 **Cause.** `is_upgrade` skips both waits.
 
-**Fix to try.** Skip them only if no hub was linked in the backup.
+**Fix.** They are skipped only if the backup shows no hub as linked, or with `--call-it-a-restore`. Any other backup is restored.
 
-**Still open.** It was found too close to the release of 0.5.0 for that fix to be tried safely.
+**Cost.** Whoever leaves out that step of the guide waits for every depot. Nothing can show that hubs were started again after a backup.
+
+**Test.** `a_migrated_backup_from_while_the_hubs_ran_waits_for_a_depot_that_is_away`.

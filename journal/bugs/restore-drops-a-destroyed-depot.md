@@ -1,6 +1,6 @@
 # A restore drops a destroyed depot's readings, though hubs and the archive have them
 
-It is [open](../../docs/known-issues/lost-or-doubled/a-restore-drops-a-destroyed-depots-readings-though-hubs-have-them.md), and no fix has been tried.
+It is [open](../../docs/known-issues/lost-or-doubled/a-restore-drops-a-destroyed-depots-readings-though-hubs-have-them.md). The stretch is now [listed as `lost`](closing-an-awaited-depot-rewrites-its-past.md), but no way to count it has been tried.
 
 **Found by** an outside test of restores.
 
@@ -8,6 +8,6 @@ It is [open](../../docs/known-issues/lost-or-doubled/a-restore-drops-a-destroyed
 
 **Cause.** From the code. Only a depot's own report moves its cursor. A retirement lets it go at the backup's cursor (`root/src/state/departures.rs`), and asks no copy for what follows.
 
-**Fix to try.** Let a hub evaluate its copy and report for a depot that is gone, as it already [archives it](dead-depots-copy-never-archived.md). Until then, list the stretch as `lost`.
+**Fix to try.** Let a hub evaluate its copy and report for a depot that is gone, as it already [archives it](dead-depots-copy-never-archived.md).
 
 **Test.** `known_issue_a_restore_drops_a_destroyed_depots_readings_though_hubs_have_them`.

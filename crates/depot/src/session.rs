@@ -313,15 +313,28 @@ impl Session {
             let terms = ended.get(&event.rule).filter(|it| old.looking_back.is_some_and(|to| it.born > to));
             terms.and_then(|it| facts.heard_at(it.ended?)).is_none_or(|at| event.at <= at)
         };
-        let is_due = |event: &ExcursionEvent| {
-            // A period can confirm a run with no new reading, and so even after its sensor has been retired. The root cuts a run there.
+        // The root cuts a run at its sensor's retirement, so of anything later it needs only the extremes. A period can even confirm one
+        // then, with no new reading.
+        let up_to_retirement = |event: ExcursionEvent| {
             let fleet = facts.fleet_at(event.at).map_or(layout.fleet, |it| it.min(layout.fleet));
-            let is_over = layout.is_over(self.evaluator.owner_of(layout, event), fleet, event.at)
-                && (matches!(event.stage, Stage::Cut(_)) || !self.evaluator.is_of_a_reading(log, event));
-            !is_over && is_in_time(event) && !ended.get(&event.rule).is_some_and(|&terms| old.is_past_end_of(terms))
+            let owner = self.evaluator.owner_of(layout, &event);
+            let is_over = layout.is_over(owner, fleet, event.at)
+                && (matches!(event.stage, Stage::Cut(_)) || !self.evaluator.is_of_a_reading(log, &event));
+            match event.stage {
+                _ if !is_over => Some(event),
+                Stage::Cut(_) | Stage::Continuing
+                    if event.extremes.is_some() && !layout.is_over(owner, old.fleet, old.time) =>
+                {
+                    Some(ExcursionEvent { stage: Stage::Continuing, ..event })
+                }
+                _ => None,
+            }
+        };
+        let is_due = |event: &ExcursionEvent| {
+            is_in_time(event) && !ended.get(&event.rule).is_some_and(|&terms| old.is_past_end_of(terms))
         };
         for events in [&mut found, &mut own] {
-            for event in std::mem::take(events) {
+            for event in std::mem::take(events).into_iter().filter_map(up_to_retirement) {
                 if is_due(&event) && !self.evaluator.is_refuted(log, layout, &event)? {
                     events.push(event);
                 }
@@ -417,7 +430,8 @@ impl Session {
         };
         self.cursor.archival = archiver.archival(old, self.cursor);
 
-        let excursions = self.events(log, (old, facts), look_back, [events, step.excursions].concat())?;
+        let last = self.evaluator.last_extremes(old.fleet, fleet);
+        let excursions = self.events(log, (old, facts), look_back, [events, step.excursions, last].concat())?;
         let layout = &self.numbering.layout;
 
         let beat = self.tuning.beat;

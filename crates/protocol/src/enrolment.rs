@@ -68,8 +68,8 @@ pub struct Issued {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeFacts {
     pub release: String,
-    /// The end of the certificate's serial number. It is enough to tell a renewal from a new key.
-    pub serial_tag: u16,
+    /// The certificate's serial number, or its last 16 bits if a release up to 0.4.0 heard it.
+    pub serial_tag: u64,
     /// In Unix seconds.
     pub expires: i64,
     /// Where a hub says that depots can dial it.

@@ -108,7 +108,7 @@ pub enum Act {
     /// A hub or depot has been heard under another key. Restored roots await it, though the key that their backup knows is revoked.
     NewKey {
         node: KeyHolder,
-        serial_tag: u16,
+        serial_tag: u64,
     },
     /// A note that was made at a depot, which may not be there to send it again.
     DepotNote {

@@ -172,6 +172,16 @@ impl Evaluator {
         })
     }
 
+    /// The extremes of the open excursions whose sensors were retired between two fleets. No checkpoint will tell of them.
+    pub fn last_extremes(&self, before: Version, fleet: Version) -> Vec<ExcursionEvent> {
+        if fleet == before {
+            return Vec::new();
+        }
+        let sensors = &self.plan.layout.sensors;
+        let open = self.finder.repeat_open(|_, sensor, _| sensors[usize::from(sensor)].is_retired_by(fleet));
+        open.into_iter().map(|event| ExcursionEvent { stage: crate::Stage::Continuing, ..event }).collect()
+    }
+
     /// Whether some run may have begun before a gap of the log, and so be listed already under an earlier start.
     pub fn has_met_gap(&self) -> bool {
         self.finder.has_met_gap()

@@ -93,6 +93,8 @@ fn own_rows(only: &Selector, query: &Query) -> Option<Vec<usize>> {
 
 /// The excursions at one moment, with what it takes to tell whose they are.
 pub struct Excursions {
+    /// The depots whose excursions may have yet to be listed again.
+    pub awaited: Vec<DepotId>,
     pub catalog: Shared<Catalog>,
     pub record: Shared<ExcursionRecord>,
     fleets: BTreeMap<Version, Time>,
@@ -118,6 +120,11 @@ impl Excursions {
 impl State {
     pub fn excursions_with_owners(&self) -> Excursions {
         let fleets = self.timeline.fleets.clone();
-        Excursions { catalog: self.catalog.clone(), record: self.excursions.clone(), fleets }
+        Excursions {
+            awaited: self.depots_to_catch_up().map(|name| self.index.depots[name]).collect(),
+            catalog: self.catalog.clone(),
+            record: self.excursions.clone(),
+            fleets,
+        }
     }
 }

@@ -29,7 +29,10 @@ impl State {
             }
             Change::GiveUpOnHubs(names) => self.give_up_on_hubs(who, time, names),
             Change::RevokeAgain(_) => self.change_at_once(who, time, change),
-            Change::RevokeCertificate { .. } if !self.is_as_release_0_4 => self.change_at_once(who, time, change),
+            // What the awaited hubs hold is taken on a root's signature, so that key must stand until then.
+            Change::RevokeCertificate { serial } if !self.is_as_release_0_4 && !self.is_root_key(serial) => {
+                self.change_at_once(who, time, change)
+            }
             _ if self.gathering.bars_changes => Outcome::Awaiting(self.awaited_hubs().map(|it| it.0.into()).collect()),
             change => self.change_at_once(who, time, change),
         }

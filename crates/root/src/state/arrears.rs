@@ -26,10 +26,17 @@ pub(crate) struct Arrears {
 impl State {
     /// Call when a retired depot has been let go.
     pub(super) fn record_letting_go(&mut self, depot: DepotId) {
-        let (covered_to, time) = (self.cursor(depot).time, self.ticked_at.unwrap_or(0));
+        let (covered_to, time) =
+            (self.forgotten_to(depot).unwrap_or(self.cursor(depot).time), self.ticked_at.unwrap_or(0));
         if covered_to > self.depots[depot as usize].arrears.map_or(-1, |arrears| arrears.to) {
             self.record(self.entry(String::new(), time, Act::LetGo { depot, covered_to }));
         }
+    }
+
+    /// How far earlier roots may have covered a retired depot, if that is past its cursor.
+    pub(super) fn forgotten_to(&self, id: DepotId) -> Option<Time> {
+        let (cursor, (to, _)) = (self.cursor(id), self.depots[id as usize].uncounted?);
+        (cursor.is_restored && to > cursor.time && !self.is_as_release_0_4).then_some(to)
     }
 
     pub(super) fn owe(&mut self, id: DepotId, to: Time, time: Time) {
@@ -97,6 +104,12 @@ impl State {
     pub(super) fn begin_arrears(&mut self, id: DepotId) {
         if !self.is_as_release_0_4 {
             self.note_heard_of(id, self.now.min(self.depots[id as usize].liveness.heard_at() + self.leeway(id)));
+        }
+        // Nobody knows how far it had counted since the backup. If the retirement is only being made again, the history will say.
+        let is_unheard = self.cursor(id).is_restored && !self.gathering.bars_changes && !self.gathering.is_upgrade;
+        if let Some(now) = self.ticked_at.filter(|_| is_unheard && !self.is_as_release_0_4) {
+            let known = self.depots[id as usize].uncounted.filter(|_| self.forgotten_to(id).is_some());
+            self.depots[id as usize].uncounted = known.or(Some((now, now)));
         }
     }
 
@@ -173,6 +186,10 @@ impl State {
     pub fn act_as_release_0_4(&mut self) {
         self.is_as_release_0_4 = true;
         self.follow_access();
+    }
+
+    pub fn is_as_release_0_4(&self) -> bool {
+        self.is_as_release_0_4
     }
 
     /// Call for any state of that release, after its commands. It took a retired depot's stays as released, and other depots may have

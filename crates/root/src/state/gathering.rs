@@ -30,7 +30,7 @@ pub(super) struct Gathering {
     pub bars_changes: bool,
     /// Readings count all the same, until some node shows that the roots lack a change.
     #[serde(default)]
-    is_upgrade: bool,
+    pub is_upgrade: bool,
     /// The hubs that have had nothing more since the founding or the restore, or that an operator has given up on.
     settled: BTreeSet<HubId>,
     /// Those of them that have been given up on, and not heard since.
@@ -103,6 +103,11 @@ impl State {
         self.gathering.bars_changes && !self.gathering.is_upgrade && !self.is_as_release_0_4
     }
 
+    /// Whether reports may have followed this state.
+    pub fn has_a_linked_hub(&self) -> bool {
+        self.hubs.iter().any(|hub| hub.is_connected())
+    }
+
     /// Call after [`State::branch`] for the last state of roots that were stopped to be upgraded. It lacks no change.
     pub fn note_upgrade(&mut self) {
         (self.gathering.is_upgrade, self.gathering.witnesses) = (true, None);
@@ -141,7 +146,9 @@ impl State {
         let is_awaited = asked.is_some_and(|asked| Some(asked.1) == self.wanted_of(hub, head));
         let trusted =
             |state: &State, block: &Block| block.signature.as_ref().is_some_and(|it| !state.is_revoked(it.serial));
-        let is_foreign = |block| trusted(self, block) && self.is_of_another_founding(block);
+        // Its signer may have been revoked only since the new founding.
+        let is_foreign =
+            |block| self.is_of_another_founding(block) && (trusted(self, block) || !self.is_as_release_0_4);
         if !self.gathering.settled.contains(&hub) && blocks.iter().any(is_foreign) {
             self.gathering.bars_changes = true;
         }

@@ -40,7 +40,10 @@ pub(super) struct Registry {
     pub moves: super::moves::Moves,
     /// Whose each new key in the history is, when it was first heard, and its tag.
     #[serde(default)]
-    new_keys: Vec<(KeyHolder, Time, u16)>,
+    new_keys: Vec<(KeyHolder, Time, u64)>,
+    /// The tags of the keys that roots have had before their present ones.
+    #[serde(default)]
+    former_root_keys: BTreeSet<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,12 +112,18 @@ impl State {
         !self.hubs[hub as usize].has_links() && self.hub_facts(hub).is_some_and(|it| self.is_revoked_key(it.serial_tag))
     }
 
-    fn is_revoked_key(&self, serial_tag: u16) -> bool {
-        self.revoked().any(|serial| serial as u16 == serial_tag)
+    /// Whether a root is known to have had this key.
+    pub(super) fn is_root_key(&self, serial: u64) -> bool {
+        let Registry { roots, former_root_keys, .. } = &*self.registry;
+        roots.values().map(|it| &it.serial_tag).chain(former_root_keys).any(|&tag| is_tag_of(tag, serial))
+    }
+
+    fn is_revoked_key(&self, serial_tag: u64) -> bool {
+        self.revoked().any(|serial| is_tag_of(serial_tag, serial))
     }
 
     /// Of those in the history, with when it was first heard.
-    fn newest_key(&self, node: KeyHolder) -> Option<(Time, u16)> {
+    fn newest_key(&self, node: KeyHolder) -> Option<(Time, u64)> {
         self.registry.new_keys.iter().filter(|it| it.0 == node).map(|it| (it.1, it.2)).max_by_key(|it| it.0)
     }
 
@@ -155,7 +164,8 @@ impl State {
                 Ok(())
             }
             RegistryChange::RootFacts { root, facts } => {
-                self.registry.roots.insert(root, facts);
+                let (tag, known) = (facts.serial_tag, self.registry.roots.insert(root, facts));
+                self.registry.former_root_keys.extend(known.map(|it| it.serial_tag).filter(|&it| it != tag));
                 Ok(())
             }
         };
@@ -204,7 +214,8 @@ impl State {
                 self.registry.hubs.insert(hub, facts);
             } else if let Some(depot) = self.working_depot(&name) {
                 // A link outlives a renewal, so one hub may still know only the certificate from before.
-                let known = self.registry.depots.get(&depot).filter(|known| known.serial_tag == facts.serial_tag);
+                let known =
+                    self.registry.depots.get(&depot).filter(|known| is_tag_of(known.serial_tag, facts.serial_tag));
                 facts.expires = known.map_or(facts.expires, |known| known.expires.max(facts.expires));
                 self.enter_key_if_new(KeyHolder::Depot(depot), &facts);
                 self.registry.depots.insert(depot, facts);
@@ -221,7 +232,9 @@ impl State {
 
     fn enter_key_if_new(&mut self, node: KeyHolder, facts: &NodeFacts) {
         let serial_tag = facts.serial_tag;
-        if self.facts_mut(node).is_none_or(|known| known.serial_tag == serial_tag) || self.is_revoked_key(serial_tag) {
+        if self.facts_mut(node).is_none_or(|known| is_tag_of(known.serial_tag, serial_tag))
+            || self.is_revoked_key(serial_tag)
+        {
             return;
         }
         if self.registry.new_keys.iter().filter(|it| it.0 == node).count() < self.revoked().count() + SPARE_KEYS {
@@ -232,13 +245,18 @@ impl State {
     }
 
     /// Takes a key from the history, unless a newer one has been heard since the restore.
-    pub(super) fn recall_key(&mut self, node: KeyHolder, serial_tag: u16, time: Time) {
+    pub(super) fn recall_key(&mut self, node: KeyHolder, serial_tag: u64, time: Time) {
         let has_newer = self.newest_key(node).is_some_and(|it| it.0 > time);
         self.registry.new_keys.push((node, time, serial_tag));
         if let Some(facts) = self.facts_mut(node).filter(|_| !has_newer) {
             facts.serial_tag = serial_tag;
         }
     }
+}
+
+/// See [`NodeFacts::serial_tag`].
+fn is_tag_of(tag: u64, serial: u64) -> bool {
+    tag == serial || tag == u64::from(serial as u16)
 }
 
 #[cfg(test)]

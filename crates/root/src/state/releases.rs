@@ -34,6 +34,8 @@ impl State {
     pub(super) fn impose_release(&mut self, depot: DepotId) {
         let is_retired = self.catalog.depots[depot as usize].retired_at.is_some();
         let is_gone = is_retired && self.hub_of(depot).is_none() && !self.awaits_arrears(depot);
+        // More than that cursor covers may have counted there.
+        let is_gone = is_gone && self.forgotten_to(depot).is_none();
         if is_gone && !self.is_as_release_0_4 && !self.is_released(depot, self.last_departure(depot)) {
             let release = self.enter_release(depot, self.last_departure(depot));
             self.recall_release(depot, release);

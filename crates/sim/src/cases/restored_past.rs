@@ -4,7 +4,7 @@ use tiertrack_depot::Pace;
 use tiertrack_protocol::END_OF_TIME;
 use tiertrack_protocol::pending::{Chosen, PendingAction};
 use tiertrack_protocol::time::Duration;
-use tiertrack_query::{Millis, Profile, Reading, Time};
+use tiertrack_query::{Millis, Profile, Reading, RuleText, Time};
 use tiertrack_root::{Change, Command};
 
 use super::fixtures::{
@@ -143,6 +143,57 @@ fn a_restore_keeps_the_end_of_an_excursion_that_a_move_had_cut() {
     an_excursion_ends_at_the_move_that_cut_it(true);
 }
 
+/// The peak comes before the last checkpoint or after it.
+#[test]
+fn an_excursion_that_a_change_of_fleet_cuts_keeps_its_peak_and_so_does_a_restore() {
+    let (relabel, moving) =
+        (Action::Relabel { depot: 1, sensor: 0 }, Action::MoveSensor { depot: 1, sensor: 0, to: 2 });
+    for (cut, is_read_again) in [(relabel, false), (relabel, true), (moving, false)] {
+        for seconds in [3, 40] {
+            let mut world = backed_up();
+            fixtures::delete_rule(&mut world);
+            let labels = &world.oracle.roster.depots[1].sensors[0].labels;
+            let when = format!("value > 8 AND kind = '{}'", labels.kind);
+            let text = RuleText { when, held_for: "5s".into(), ..RuleText::default() };
+            let change = Change::PutRule { name: "hot".into(), text };
+            world.control.administer(
+                world.now,
+                Command::Admin { who: "operator".into(), time: now(&world), change },
+                None,
+            );
+            world.run_for(10_000).unwrap();
+            (0..8).for_each(|_| read(&mut world, 0, 9000, 1000));
+            (0..seconds).for_each(|_| read(&mut world, 0, 30_000, 1000));
+            play(&mut world, &[(cut, 6000)]);
+            is_read_again.then(|| read(&mut world, 0, 50_000, 4000));
+            let peaks = |world: &World| {
+                let record = world.control.state.excursions();
+                Vec::from_iter(record.newest_first(None, false).map(|(_, it)| (it.is_cut, it.extremes.max)))
+            };
+            let before = peaks(&world);
+            play(&mut world, &[(RestoreRoots, 60_000)]);
+            assert_eq!([before, peaks(&world)], [[(true, 30_000)]; 2], "{cut:?} after {seconds} s: {is_read_again}");
+        }
+    }
+}
+
+/// The roots await the depot, so an operator closes it. Its logger then sends a reading again elsewhere.
+#[test]
+fn closing_a_depot_that_restored_roots_await_leaves_its_readings_where_they_had_counted() {
+    let mut world = backed_up();
+    move_truck(&mut world, (0, 1), 20_000);
+    play(&mut world, &[(BackupRoots, 10_000)]);
+    let memory = [2000, 1000].map(|ago| (now(&world) - ago, COLD));
+    loans::send(&mut world, 1, &memory);
+    play(&mut world, &[(MEND, 20_000), (Action::Kill { node: DEPOT }, 0), (RestoreRoots, 30_000)]);
+    move_truck(&mut world, (1, 2), 10_000);
+    play(&mut world, &[(RETIRE, 60_000)]);
+    loans::send(&mut world, 2, &memory[1..]);
+    play(&mut world, &[(MEND, 30_000), (fixtures::START, 120_000)]);
+    let cursors = [1, 2].map(|depot| world.control.state.cursor(depot));
+    assert_eq!(cursors.map(|it| (it.readings, it.pending)), [(2, 0), (0, 0)]);
+}
+
 fn each_rule_keeps_its_excursion(is_changed_thrice: bool, slice: u64) {
     let mut world = backed_up();
     // Every real depot keeps a list of its own.
@@ -181,6 +232,8 @@ fn a_destroyed_depots_readings_still_count(is_backup_older: bool) {
     let (before, source) = ((counts(&mut world), spans(&world)), source(&mut world));
     assert!(source.readings == 4 && source.copied_to.min(source.archived_to) >= logged_by, "{source:?}");
     play(&mut world, &[(WIPE, 0), (RestoreRoots, 30_000), (RETIRE, 300_000)]);
+    let lost = world.control.answers(world.now, None).unwrap().retired.remove(0).lost;
+    assert!(lost.iter().any(|range| Some(range.1) >= logged_by), "the loss is not shown");
     assert_eq!((counts(&mut world), spans(&world)), before, "they no longer count");
 }
 
@@ -188,6 +241,16 @@ fn a_destroyed_depots_readings_still_count(is_backup_older: bool) {
 #[should_panic(expected = "they no longer count")]
 fn known_issue_a_restore_drops_a_destroyed_depots_readings_though_hubs_have_them() {
     a_destroyed_depots_readings_still_count(true);
+}
+
+#[test]
+#[should_panic(expected = "it takes no readings")]
+fn known_issue_an_empty_disk_takes_no_readings_while_a_hub_is_awaited() {
+    let mut world = backed_up();
+    let node = crate::roster::Node::Hub(usize::from(world.plan.roster.depots[1].home == 0));
+    play(&mut world, &[(Action::Kill { node }, 0), (WIPE, 0), (RestoreRoots, 0), (fixtures::START, 45_000)]);
+    assert_eq!(world.control.state.awaited_hubs().count(), 1);
+    world.sites[1].process.as_ref().unwrap().check_ready().expect("it takes no readings");
 }
 
 fn an_order_to_discard_stays_on_the_audit_log(is_backup_older: bool) {

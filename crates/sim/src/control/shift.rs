@@ -57,7 +57,9 @@ impl Shift {
         }
         let change = Change::Acknowledge { ids, note: note.into(), seen_at: None };
         let outcome = commit(state, Command::Admin { who: by.into(), time, change });
-        ensure!(new.iter().all(|(id, note)| is_entered(state, *id, note)), "a note is not in the history: {new:?}");
+        // Release 0.4.0 entered no note.
+        let are_entered = state.is_as_release_0_4() || new.iter().all(|(id, note)| is_entered(state, *id, note));
+        ensure!(are_entered, "a note is not in the history: {new:?}");
         self.written.extend(new);
         let kept = self.notes[&first].iter().find(|it| is_same(it)).cloned().map(Outcome::Acknowledged);
         ensure!(Some(&outcome) == kept.as_ref(), "a note has the wrong reply: {outcome:?}");

@@ -28,7 +28,7 @@ pub struct Args {
     // Ends a 503 that would otherwise last until the last depot is back. Off because coverage then moves back for the depots
     // that are still away. Turn it on when one of them cannot be upgraded or reached soon. See journal/migrating-a-folder.md.
     /// Let coverage move back to a root's last snapshot, and wait for no depot. With no PATH, end the wait of running roots, after a restore too.
-    #[arg(long, conflicts_with = "name")]
+    #[arg(long)]
     call_it_a_restore: bool,
     #[command(flatten)]
     client: ClientArgs,
@@ -43,7 +43,7 @@ pub fn run(Args { path, name, data, tls, tokens, client, call_it_a_restore }: Ar
             name,
             data,
             tls,
-            let_coverage_go_back: false,
+            let_coverage_go_back: call_it_a_restore,
             is_upgrade: true,
             tokens,
         }),

@@ -47,6 +47,9 @@ pub(crate) struct ExcursionList {
     pub excursions: Vec<ListedExcursion>,
     /// If there are more, the value for `after`.
     pub next: Option<String>,
+    /// After a restore, the depots that have yet to report again. Any of theirs since the backup may be missing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaited: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -217,7 +220,7 @@ impl Filter {
         let next = found.next().and(excursions.last()).map(|ListedExcursion { id, start, .. }| {
             if start_in(id) == Some(*start) { id.clone() } else { format!("{id}@{start}") }
         });
-        ExcursionList { excursions, next }
+        ExcursionList { excursions, next, awaited: Vec::new() }
     }
 }
 

@@ -19,7 +19,7 @@ fn founded() -> State {
     state
 }
 
-fn hear_keys(state: &mut State, tags: [u16; 2]) {
+fn hear_keys(state: &mut State, tags: [u64; 2]) {
     let [hub, depot] = tags.map(|serial_tag| NodeFacts { serial_tag, ..NodeFacts::default() });
     state.hear_facts(0, vec![("h".into(), hub), ("d".into(), depot)]);
 }
@@ -103,4 +103,27 @@ fn a_depot_that_joined_after_the_backup_is_awaited_under_a_key_that_it_was_then_
     revoke(&mut state, [11, 12]);
     state.recall_key(KeyHolder::Depot(0), 21, 3);
     assert_eq!(awaited(&state), ["h", "d"]);
+}
+
+#[test]
+fn a_node_is_awaited_though_its_serial_number_ends_like_one_that_is_revoked() {
+    let mut state = founded();
+    hear_keys(&mut state, [0x1_0020, 0x1_0021]);
+    revoke(&mut state, [0x2_0020, 0x2_0021]);
+    let mut state = restored(&state);
+    state.hear_witness("r1".into(), Testimony::Own, 1);
+    assert_eq!(awaited(&state), ["h", "d"]);
+}
+
+#[test]
+fn a_key_that_may_have_signed_what_an_awaited_hub_holds_is_not_revoked_yet() {
+    let mut state = restored(&founded());
+    for serial_tag in [30, 31] {
+        let facts = NodeFacts { serial_tag, ..NodeFacts::default() };
+        state.change_registry(RegistryChange::RootFacts { root: "r1".into(), facts });
+    }
+    let outcome = state.administer("admin".into(), 2, Change::RevokeCertificate { serial: 30 });
+    assert_eq!(outcome, Outcome::Awaiting(vec!["h".into()]));
+    state.give_up_on_hubs("admin".into(), 2, vec!["h".into()]);
+    revoke(&mut state, [30, 31]);
 }

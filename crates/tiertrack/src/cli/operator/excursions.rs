@@ -128,7 +128,17 @@ pub fn run(Args { action, filter, output }: Args) -> anyhow::Result<()> {
     }
 }
 
-fn describe(ExcursionList { excursions, next }: ExcursionList) -> String {
+fn name_awaited(depots: &[String]) {
+    if !depots.is_empty() {
+        eprintln!(
+            "this may lack excursions of depots that have yet to report again after a restore: {}",
+            depots.join(", ")
+        );
+    }
+}
+
+fn describe(ExcursionList { excursions, next, awaited }: ExcursionList) -> String {
+    name_awaited(&awaited);
     if excursions.is_empty() {
         return "No excursions.\n".into();
     }
@@ -152,7 +162,8 @@ fn export(client: &Client, filter: &Filter) -> anyhow::Result<()> {
     // One that late readings widen meanwhile comes again on a later page.
     let mut seen = HashSet::new();
     loop {
-        let ExcursionList { excursions, next } = from_value(filter.page(client, after)?)?;
+        let ExcursionList { excursions, next, awaited } = from_value(filter.page(client, after)?)?;
+        name_awaited(if seen.is_empty() { &awaited } else { &[] });
         for it in excursions.into_iter().filter(|it| seen.insert(it.id.clone())) {
             let answer = it.acknowledged.map(|it| [it.by, rfc3339(it.at), it.note]).unwrap_or_default();
             let earlier = it.acknowledgements.split_last().map_or(&[][..], |(_, earlier)| earlier).iter();

@@ -18,7 +18,7 @@ struct Report {
     root: String,
     time: Time,
     group: Group,
-    sources: Vec<Source>,
+    sources: Option<Vec<Source>>,
     nodes: Vec<ListedNode>,
     #[serde(flatten)]
     traffic: Status,
@@ -42,13 +42,18 @@ pub fn run(output: &Output) -> anyhow::Result<()> {
     // Only the sources are wanted, so ask for no more than one query's rows.
     let queries: BTreeMap<String, f64> = from_value(report["query_bytes_per_s"].clone())?;
     let only = queries.keys().next().map(|name| format!("?query={}", super::escape(name)));
-    let mut snapshot = client.get(&format!("/api/v1/answers{}", only.unwrap_or_default()))?;
-    (report["time"], report["sources"]) = (snapshot["time"].take(), snapshot["sources"].take());
+    let sources = client.get(&format!("/api/v1/answers{}", only.unwrap_or_default())).map(|mut snapshot| {
+        (report["time"], report["sources"]) = (snapshot["time"].take(), snapshot["sources"].take());
+    });
     report["nodes"] = client.get("/api/v1/nodes")?["nodes"].take();
-    output.print(report, describe)
+    // Answers may be waiting for a depot or a hub, and the rest then shows which hubs are up.
+    output.print(report, describe)?;
+    Ok(sources?)
 }
 
 fn describe(Report { root, time, group, sources, nodes, traffic }: Report) -> String {
+    let (has_sources, sources) = (sources.is_some(), sources.unwrap_or_default());
+    let if_known = |text: String| if has_sources { text } else { "unknown".into() };
     let member = |Member { name, voter }: &Member| match (group.leader.as_ref() == Some(name), voter) {
         (true, _) => format!("{name} (leads)"),
         (false, true) => name.clone(),
@@ -56,18 +61,18 @@ fn describe(Report { root, time, group, sources, nodes, traffic }: Report) -> St
     };
     let those = |test: fn(&Source) -> bool| {
         let names: Vec<_> = sources.iter().filter(|source| test(source)).map(|source| &source.depot).collect();
-        if names.is_empty() { "none".into() } else { format!("{}: {}", names.len(), some_of(&names)) }
+        if_known(if names.is_empty() { "none".into() } else { format!("{}: {}", names.len(), some_of(&names)) })
     };
     let (share, limit) = (traffic.share * 100.0, traffic.limit * 100.0);
     let lines = [
         ("Asked", format!("{root} at {}", rfc3339(time))),
         ("Roots", group.members.iter().map(member).collect::<Vec<_>>().join(", ")),
-        ("Depots", format!("{} of {} current", sources.iter().filter(|it| !it.stale).count(), sources.len())),
+        ("Depots", if_known(format!("{} of {} current", sources.iter().filter(|it| !it.stale).count(), sources.len()))),
         ("Stale", those(|source| source.stale)),
         ("Moved", those(|source| source.hub != source.home)),
         ("Silent at", those(|source| !source.silent.is_empty())),
         ("Releases", super::nodes::releases(&nodes)),
-        ("Readings", sources.iter().map(|source| source.readings).sum::<u64>().to_string()),
+        ("Readings", if_known(sources.iter().map(|source| source.readings).sum::<u64>().to_string())),
         ("Held rows", traffic.held_rows.to_string()),
         (
             "Traffic",

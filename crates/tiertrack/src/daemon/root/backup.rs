@@ -51,7 +51,7 @@ pub struct RestoreArgs {
     /// Answer at once, from the backup's coverage. Without this, answers get 503 until every depot has reported again.
     #[arg(long)]
     pub let_coverage_go_back: bool,
-    /// The backup was taken once coverage stood still, just before the roots were stopped.
+    /// The backup was taken just before the roots were stopped. Coverage stood still by then if it shows no hub as linked.
     #[arg(skip)]
     pub is_upgrade: bool,
     #[command(flatten)]
@@ -77,8 +77,14 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let unusable = || format!("cannot use {}", args.file.display());
     let backup = fs::read(&args.file).with_context(unusable)?;
     let mut state = open(&backup).with_context(unusable)?;
+    let is_last = args.is_upgrade && (args.let_coverage_go_back || !state.has_a_linked_hub());
+    if args.is_upgrade && !is_last {
+        eprintln!(
+            "a hub was running when this backup was taken, so the roots will wait for every node, as after a restore"
+        );
+    }
     state.branch(rand::random());
-    if args.is_upgrade {
+    if is_last {
         state.note_upgrade();
     } else if !args.let_coverage_go_back {
         state.await_reports();
@@ -87,7 +93,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let (revoked, has_record) = roll_forward(&mut state, snapshot, &args.tls)?;
     let needs_record = tiertrack_migrate::root::recorded_revocations(snapshot);
     let (admin, notes) = keep_revoked(&mut state, &args, revoked, (has_record, needs_record))?;
-    if has_record && !args.is_upgrade && !args.tokens.trust_backup {
+    if has_record && !is_last && !args.tokens.trust_backup {
         state.rely_on(&args.name);
     }
     let (version, state) = (state.version(), state.snapshot());

@@ -188,7 +188,8 @@ fn migrate_backup(network: &Network, sample: &Path) {
         fs::copy(record, root.tls.join("revocations")).unwrap();
     }
     let [file, data, tls] = [&file, &root.data, &root.tls].map(|path| path.to_str().unwrap());
-    succeeded(tiertrack(["migrate", file, "--name", "r1", "--data", data, "--tls", tls]));
+    // Each was taken while its hubs ran.
+    succeeded(tiertrack(["migrate", file, "--name", "r1", "--data", data, "--tls", tls, "--call-it-a-restore"]));
 }
 
 #[test]

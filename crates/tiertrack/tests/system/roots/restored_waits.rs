@@ -49,10 +49,28 @@ fn answers_alone_wait_for_a_depot_that_is_away_until_an_operator_lets_its_covera
     for path in ["excursions", "queries", "status"] {
         until(path, || network.api("r1").get(&format!("/api/v1/{path}")).is_ok());
     }
+    let status = network.cli("r1", &["status"]);
+    let [shown, said] = [&status.stdout, &status.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(shown.contains("r1 (leads)") && shown.contains("h2") && said.contains("d3"), "{shown}{said}");
+    let export = network.cli("r1", &["excursions", "export"]);
+    assert!(String::from_utf8_lossy(&export.stderr).contains("d3"), "the export does not name what it lacks");
     let alarm = await_alarm(&network, "coverage");
     assert!(alarm.contains("d3") && alarm.contains("`tiertrack migrate --call-it-a-restore`"), "{alarm}");
     succeeded(network.cli("r1", &["migrate", "--call-it-a-restore"]));
     assert_eq!(first_answer_covers(&network, covered), [true, true, false]);
+}
+
+#[test]
+fn a_migrated_backup_from_while_the_hubs_ran_waits_for_a_depot_that_is_away() {
+    let (mut network, covered) = backed_up();
+    network.kill("d3");
+    network.wipe("r1");
+    let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
+    succeeded(network.cli("r1", &["migrate", "saved", "--name", "r1", "--data", data, "--tls", tls]));
+    network.restart("r1");
+    await_refusal(&network, "migration: d3.");
+    network.restart("d3");
+    assert_eq!(first_answer_covers(&network, covered), [true; 3]);
 }
 
 #[test]

@@ -72,7 +72,7 @@ fn select(
     };
     let (mut part_of, mut holding) = (all.parts(only), pages.holding(now));
     let found = candidates.filter(|&(id, it)| filter.admits(subject(catalog, record, id, it)));
-    Ok(filter.first_page(found.filter_map(|(id, it)| {
+    let page = filter.first_page(found.filter_map(|(id, it)| {
         let part = part_of(id)?;
         let labels = labels(catalog, ExcursionId { sensor: part.sensor, ..id });
         let is_wanted = filter.maintenance == Some(true) && !part.has_passed_on;
@@ -81,7 +81,11 @@ fn select(
             ListedExcursion { labels, maintenance, ..ListedExcursion::new(catalog, record, id, it) }
                 .narrowed(part, reader),
         )
-    })))
+    }));
+    let (admits, entry) = (catalog.having(&only.0), |depot| &catalog.depots[depot as usize]);
+    let may_see = |&depot: &u32| only.is_all() || (0..).zip(&entry(depot).sensors).any(|(no, _)| admits(depot, no));
+    let awaited = all.awaited.iter().copied().filter(may_see).map(|depot| entry(depot).name.clone()).collect();
+    Ok(ExcursionList { awaited, ..page })
 }
 
 /// The excursions that overlap a range of time.

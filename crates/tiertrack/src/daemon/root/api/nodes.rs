@@ -64,7 +64,7 @@ fn node(role: Role, name: &str, facts: Option<&NodeFacts>, joined: &[u64]) -> Li
         release: facts.map(|facts| facts.release.clone()),
         certificate_expires_at: facts.map(|facts| facts.expires * 1000),
         joined_serials: joined.iter().map(u64::to_string).collect(),
-        serial_tag: facts.map(|facts| facts.serial_tag),
+        serial_tag: facts.map(|facts| facts.serial_tag as u16),
     }
 }
 

@@ -53,18 +53,23 @@ impl Excursion {
     }
 }
 
-/// Oldest first.
+/// Oldest first. It fails if restored roots have yet to hear again from a depot that `has_had` the sensor.
 pub fn excursions(
     root: &Client,
     sensor: &str,
     depot: Option<&str>,
     period: &Range<Time>,
+    has_had: impl Fn(&str) -> bool,
 ) -> anyhow::Result<Vec<Excursion>> {
     let path = format!("/api/v1/excursions?sensor={}&from={}&to={}", escape(sensor), period.start, period.end - 1);
     let path = path + &depot.map(|depot| format!("&depot={}", escape(depot))).unwrap_or_default();
     let (mut found, mut after) = (Vec::new(), String::new());
     loop {
         let mut reply = root.get(&format!("{path}{after}"))?;
+        let mut awaited = reply["awaited"].as_array().into_iter().flatten().filter_map(|it| it.as_str());
+        if let Some(depot) = awaited.find(|&it| has_had(it)) {
+            anyhow::bail!("the roots have been restored, and {depot} has yet to report again; connect it");
+        }
         found.extend(serde_json::from_value::<Vec<Excursion>>(reply["excursions"].take())?);
         after = match &reply["next"] {
             serde_json::Value::Null => break,

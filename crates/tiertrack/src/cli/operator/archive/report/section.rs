@@ -113,7 +113,8 @@ impl Sources<'_> {
     fn excursions(&self, life: &Life, share: &Share, period: &Range<Time>) -> anyhow::Result<Option<Vec<Excursion>>> {
         let Some(root) = self.root else { return Ok(None) };
         let (name, depot) = (&life.guises[0].name, self.subject.depot.as_deref());
-        let mut found = tokio::task::block_in_place(|| excursions(root, name, depot, period))?;
+        let has_had = |depot: &str| share.depots.iter().any(|it| **it == *depot);
+        let mut found = tokio::task::block_in_place(|| excursions(root, name, depot, period, has_had))?;
         if !life.guises.iter().all(|guise| self.subject.has_labels(guise)) {
             found.iter_mut().filter(|it| !share.owns(it.times())).for_each(Excursion::share);
         }
