@@ -8,6 +8,6 @@
 
 To move `reset_at` back to the first pending reading was considered. One may be pending for weeks, and reports would then name all that time as missing.
 
-**Test.** Those seeds' kept plans. The judge now knows that millisecond, and allows it only after such damage or such a hole. It used to excuse any destroyed reading once clones had taken turns, and no longer does.
+**Test.** Those seeds' kept plans. The judge now knows that millisecond, and allows it only after such damage or such a hole. It used to excuse any destroyed reading once clones had taken turns, and no longer does. That showed seed 3007595, in which a clone had logged the same batches, and only the gap's mark tells the disks apart.
 
 **Cost.** The range stays listed if another disk later fills the hole, or if the cut held only what had counted.

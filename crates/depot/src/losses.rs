@@ -39,12 +39,22 @@ impl<L: Log> Depot<L> {
     }
 
     /// Whether damage may have taken readings that only this disk had, at log times which another disk's line has covered. That line has
-    /// this `end` at `time`, and is the same as this one up to `shared`.
-    pub(super) fn has_lost_its_own(&self, now: Now, shared: Time, end: &Tip, time: Time) -> io::Result<bool> {
+    /// this `end` at `time`, and is the same as this one up to `shared`. If this disk `may_have_made_it`, only a gap's mark can show that.
+    pub(super) fn has_lost_its_own(
+        &self,
+        now: Now,
+        shared: Time,
+        (end, time): (&Tip, Time),
+        may_have_made_it: bool,
+    ) -> io::Result<bool> {
         let marks = self.boot_ends_of(end);
         let is_covered = |gap: &Gap| marks.iter().any(|it| it.boot == gap.end.boot && it.count >= gap.end.count);
         // What was trimmed had counted, perhaps more boots ago than a log remembers.
-        let harmless = Vec::from_iter(self.log.gaps().into_iter().filter(|gap| gap.after < 0 || is_covered(gap)));
+        let (harmless, own): (Vec<_>, _) =
+            self.log.gaps().into_iter().partition(|gap| gap.after < 0 || is_covered(gap));
+        if may_have_made_it {
+            return Ok(own.iter().any(|gap| shared < gap.to && gap.to <= time));
+        }
         Ok(self.damage(now)?.into_iter().any(|(from, to)| {
             from.max(shared + 1) <= to.min(time)
                 && harmless.iter().all(|gap| (gap.after + 1, gap.to) != (from, to))

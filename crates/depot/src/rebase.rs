@@ -127,7 +127,9 @@ impl<L: Log> Depot<L> {
         end.advance(&batches)?;
         // No covered time can be listed as lost. Those readings would have been logged again at the next.
         let lists_next = matches!(records.first(), Some(&Record::Lost { from, .. }) if from == time + 1);
-        if !is_same_disk && !lists_next && self.has_lost_its_own(now, shared, &end.tip, time)? {
+        let has_lost_its_own = self.has_lost_its_own(now, shared, (&end.tip, time), is_same_disk)?;
+        let is_same_disk = is_same_disk && !has_lost_its_own;
+        if has_lost_its_own && !lists_next {
             records.insert(0, Record::Lost { from: time + 1, to: time + 1 });
         }
         records.extend((!is_same_disk).then_some(Record::Reset { at: time, noticed_at: self.clock.at(now) }));

@@ -310,7 +310,11 @@ impl DepotTruth {
 
     /// No covered time can be listed. So a reading that was destroyed at one which another disk has covered is listed at the next.
     pub fn lists_destroyed(&self, logged_at: Time) -> bool {
-        self.is_listed_as_lost(logged_at) || self.after_resets().any(|at| at > logged_at && self.is_listed_as_lost(at))
+        // A disk that is damaged to its end cannot tell a clone's log from its own, and so logs no reset.
+        let of_clones = self.reports().iter().filter(|_| self.events.was_cloned).map(|it| it.cursor.time + 1);
+        self.is_listed_as_lost(logged_at)
+            || self.after_resets().any(|at| at > logged_at && self.is_listed_as_lost(at))
+            || { of_clones }.any(|at| at > logged_at && self.lost.iter().any(|range| range.0 == at))
     }
 
     /// The pending readings that the plan had taken from the depot before a break, each with the first log time after that break.

@@ -92,7 +92,7 @@ pub(super) struct Placement {
     calls_home: usize,
     /// When a move last had to wait for budget.
     short_at: Option<Mono>,
-    /// The hubs whose addresses have ever been changed.
+    /// The hubs whose addresses have ever been changed, or that became a depot's home while it was moving there.
     readdressed: BTreeSet<HubId>,
     /// The depots that may be counting on a hub that is down, or soon could be. `None` until they have all been looked at once.
     in_doubt: Option<BTreeSet<DepotId>>,
@@ -274,6 +274,9 @@ impl State {
         self.placement.readdressed.extend(hubs);
         let mut by_hub_and_home: BTreeMap<(HubId, HubId), Vec<DepotId>> = BTreeMap::new();
         for (depot, entry) in (0..self.depots.len() as DepotId).zip(&self.catalog.depots) {
+            // A place that is on its way names the old home.
+            let is_arriving = self.depots[depot as usize].ownership.may_be_adopted_by(entry.home);
+            self.placement.readdressed.extend((is_arriving && rehomed.contains(&entry.name)).then_some(entry.home));
             if let Some(hub) = self.hub_of(depot)
                 && (readdressed.contains(&self.catalog.hubs[entry.home as usize].name)
                     || (hub == entry.home && rehomed.contains(&entry.name)))
