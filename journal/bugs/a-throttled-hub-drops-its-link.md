@@ -6,6 +6,6 @@
 
 **Fix.** That last heartbeat must have said that there is spare.
 
-**Test.** That seed's kept plan, which fails without the fix.
+**Test.** `a_hub_that_waits_for_credit_leaves_its_root_only_if_that_has_spare`. With the fix, that seed's plan counts every reading. It is still late, and is kept among the open ones for that.
 
 **Cost.** None.

@@ -665,3 +665,18 @@ impl RootLink {
         }
     }
 }
+
+#[test]
+fn a_hub_that_waits_for_credit_leaves_its_root_only_if_that_has_spare() {
+    for has_spare in [false, true] {
+        let (route, later) = (Route { name: "r1".into(), address: String::new() }, Mono::ZERO + GIVE_UP + ANSWER);
+        let (mut uplink, mut out) = (Uplink::new(vec![route.clone()], 1, Mono::ZERO), Outbox::default());
+        let (conn, heartbeat) = (out.dial(&route), RootHeartbeat { has_spare, has_leader: true, ..Default::default() });
+        let link = RootLink { stage: Stage::Open, heartbeat: Some(heartbeat), ..RootLink::new(0, conn, Mono::ZERO) };
+        (uplink.links, uplink.active, uplink.blocked_at) = (vec![link], Some(conn), Some(Mono::ZERO));
+        // Not yet a whole message.
+        uplink.receive(later, conn, &[], &mut out);
+        uplink.tend(later, &mut out);
+        assert_eq!(uplink.active.is_none(), has_spare);
+    }
+}
