@@ -294,7 +294,9 @@ impl<L: Log> Depot<L> {
                 self.clock.commit();
                 self.log_heard(clock)?;
             }
-            let logged_at = at.unwrap_or(clock.max(self.sealed + 1).max(self.log.last_time().unwrap_or(0)));
+            // Rivals are told apart, and put in order, by their log times.
+            let first = self.log.last_time().unwrap_or(0) + Time::from(draft.has_rival);
+            let logged_at = at.unwrap_or(clock.max(self.sealed + 1).max(first));
             let batch = Batch { logged_at, boot: self.boot, readings: draft.readings, others: draft.others };
             self.log.append_batch(batch).inspect_err(|error| self.note_if_full(error))?;
             (self.has_no_room, receipt.logged_at) = (false, Some(logged_at));

@@ -48,6 +48,8 @@ pub(super) struct Draft {
     pub others: Vec<Record>,
     /// How many of those are pending.
     pub pending: usize,
+    /// Another value is pending already for the time of one of those.
+    pub has_rival: bool,
     /// The last gap that some of those wait for.
     pub lacks: Option<Gap>,
     /// The last gap that the run of a late reading may reach into.
@@ -118,11 +120,21 @@ impl<'a, L: Log> Judge<'a, L> {
         let suspicion = (self.origin == Origin::Suspect).then_some(Doubt::Key);
         let suspect = |_| numbers.iter().find_map(|&no| Some(self.depot.pending.suspect_at(no, time)?.value));
         let pending = self.depot.pending_value(name, time).or_else(|| suspicion.and_then(suspect));
-        let (sensor, doubt) =
-            match pending.and_then(|first| conflict(first, value)).map_or_else(|| self.number(incoming, number), Err) {
-                Ok(found) => found,
-                Err(verdict) => return Ok(verdict),
-            };
+        let placed = self.number(incoming, number);
+        let is_kept =
+            || numbers.iter().any(|&no| self.depot.pending.within(no, time..=time).any(|it| it.value == value));
+        // The value that is pending is not known to be the first, while this one may have counted out of sight.
+        let may_have_counted = placed.as_ref().is_ok_and(|it| it.1 == Some(Doubt::Move) || lacks.is_some());
+        let rivalry = pending.and_then(|first| conflict(first, value));
+        let pending = pending.filter(|_| rivalry.is_none() || is_kept());
+        match rivalry {
+            Some(verdict) if !may_have_counted || suspicion.is_some() => return Ok(verdict),
+            _ => self.draft.has_rival |= rivalry.is_some(),
+        }
+        let (sensor, doubt) = match placed {
+            Ok(found) => found,
+            Err(verdict) => return Ok(verdict),
+        };
         let reading = Reading { sensor, time, value };
         if let Some(verdict) = self.refusal(reading, lacks).filter(|_| pending.is_none()) {
             return Ok(verdict);

@@ -40,6 +40,8 @@ pub struct Terms {
     pub wall: Option<Time>,
     /// Hubs and the archive may have unsigned copies of logs up to this log time, from an earlier release.
     pub unsigned_to: Option<Time>,
+    /// An operator has discarded all that was pending at this log time, while the depot was retired and away.
+    pub written_off_to: Option<Time>,
 }
 
 /// Puts configs in order.

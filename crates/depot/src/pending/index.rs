@@ -103,6 +103,11 @@ impl PendingIndex {
         self.kept.contains(kept) || self.suspect.contains(kept)
     }
 
+    /// The suspect ones too.
+    pub fn all(&self) -> impl Iterator<Item = Kept> {
+        self.kept.iter().chain(&self.suspect).copied()
+    }
+
     /// No other list here has these.
     pub fn suspect(&self) -> &BTreeSet<Kept> {
         &self.suspect
@@ -167,7 +172,8 @@ impl PendingIndex {
             let mut open = BTreeMap::<Time, Resolved>::new();
             for &kept in set.range(bounds(own[0].sensor, own[0].time..=own[own.len() - 1].time)) {
                 let Kept { sensor, time, kept_at, .. } = kept;
-                if own.binary_search(&kept).is_ok() {
+                // A record cannot tell two values apart that were kept together for one time.
+                if own.binary_search_by_key(&(time, kept_at), |it| (it.time, it.kept_at)).is_ok() {
                     let record =
                         open.entry(kept_at).or_insert(Resolved { sensor, kept_at, first: time, last: time, count: 0 });
                     (record.last, record.count) = (time, record.count + 1);

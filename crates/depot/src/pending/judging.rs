@@ -27,6 +27,8 @@ pub struct Judging {
     /// Some may be left pending again, and must not hold up those behind them.
     next: Position,
     next_suspect: Option<Kept>,
+    /// Those that were kept by this log time have been discarded at the roots.
+    written_off_to: Option<Time>,
 }
 
 impl<L: Log> Depot<L> {
@@ -52,9 +54,29 @@ impl<L: Log> Depot<L> {
         self.judging.due_at = self.judging.due_at.min(at);
     }
 
+    pub(crate) fn note_write_off(&mut self, mono: Mono, to: Option<Time>) {
+        if to > self.judging.written_off_to {
+            self.judging.written_off_to = to;
+            self.look_at_pending(mono);
+        }
+    }
+
+    fn written_off(&self) -> Vec<Kept> {
+        let to = self.judging.written_off_to;
+        if to < self.log.tip().facts.pending.since() {
+            return Vec::new();
+        }
+        self.pending.all().filter(|it| Some(it.kept_at) <= to).take(AT_ONCE).collect()
+    }
+
     fn judge_some(&mut self, now: Now) -> Result<usize, IntakeError> {
         self.check_can_settle()?;
         self.follow_pending()?;
+        let written_off = self.written_off();
+        if !written_off.is_empty() {
+            // Only a session shows that this is the log whose readings were meant.
+            return Ok(if self.session.is_some() { self.resolve(now, &written_off)? } else { 0 });
+        }
         let early = self.reject_early(now)?;
         if early > 0 {
             return Ok(early);

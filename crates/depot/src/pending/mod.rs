@@ -65,10 +65,8 @@ impl Origin {
 pub fn pending_in(log: &dyn Log) -> io::Result<Vec<(Time, Reading)>> {
     let mut index = PendingIndex::default();
     index.follow(log, 0)?;
-    let kept = index.sensors().flat_map(|no| index.within(no, Time::MIN..=Time::MAX));
-    let kept = kept.chain(index.suspect().iter().copied());
     let mut all = Vec::from_iter(
-        kept.map(|Kept { sensor, time, value, kept_at, .. }| (kept_at, Reading { sensor, time, value })),
+        index.all().map(|Kept { sensor, time, value, kept_at, .. }| (kept_at, Reading { sensor, time, value })),
     );
     for branch in log.branches() {
         for Batch { logged_at, others, .. } in still_pending(log.branch(branch)?) {

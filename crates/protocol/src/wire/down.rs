@@ -224,8 +224,19 @@ fn code_warrant(coder: &mut Coder, last: &mut Warrant, warrant: &mut Option<Arc<
     }
     let warrant = Arc::make_mut(warrant.get_or_insert_default());
     let Warrant { terms, signature } = warrant;
-    let Terms { config, branches, restore_id, edition, is_retired, covered_to, reach, nonce, wall, unsigned_to } =
-        terms;
+    let Terms {
+        config,
+        branches,
+        restore_id,
+        edition,
+        is_retired,
+        covered_to,
+        reach,
+        nonce,
+        wall,
+        unsigned_to,
+        written_off_to,
+    } = terms;
     let on = |part: u8| context!(Field::Flag, 7, part);
     coder.usually(on(1), &None, config);
     coder.usually(on(2), &last.terms.branches, branches);
@@ -237,6 +248,7 @@ fn code_warrant(coder: &mut Coder, last: &mut Warrant, warrant: &mut Option<Arc<
     coder.usually(on(7), &last.terms.nonce, nonce);
     coder.usually(on(8), &last.terms.wall, wall);
     coder.usually(on(21), &last.terms.unsigned_to, unsigned_to);
+    coder.usually(on(25), &last.terms.written_off_to, written_off_to);
     coder.usually(on(9), &last.signature.serial, &mut signature.serial);
     coder.usually(on(10), &last.signature.signer, &mut signature.signer);
     coder.usually(on(11), &last.signature.bytes, &mut signature.bytes);

@@ -18,7 +18,7 @@ use super::depots::List;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Arrears {
     /// How far earlier roots had covered its depot.
-    to: Time,
+    pub to: Time,
     /// When its depot was last heard of, and how far that was covered then.
     heard: (Mono, Time),
 }

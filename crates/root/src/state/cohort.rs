@@ -44,6 +44,9 @@ pub(crate) struct Depot {
     pub is_shut: bool,
     /// When another depot last had readings to pass on to it, while it was retired.
     pub wanted_at: Option<Mono>,
+    /// As in its [`tiertrack_protocol::warrant::Terms`].
+    #[serde(default)]
+    pub written_off_to: Option<tiertrack_query::Time>,
     pub failed_search: Option<Box<super::doubts::FailedSearch>>,
     /// The last that has come back with the history, or that the root has imposed.
     pub release: Option<Box<CoveredRelease>>,
@@ -87,6 +90,7 @@ impl Default for Depot {
             arrears: None,
             is_shut: false,
             wanted_at: None,
+            written_off_to: None,
             failed_search: None,
             release: None,
             staged: None,

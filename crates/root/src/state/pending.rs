@@ -63,7 +63,9 @@ impl State {
 
     pub(super) fn settle(&mut self, depot: DepotId, is_written_off: bool, order: AuditEntry) {
         if is_written_off {
-            self.depots[depot as usize].reported.cursor.pending = 0;
+            let record = &mut self.depots[depot as usize];
+            record.written_off_to = Some(record.reported.cursor.time).max(record.arrears.map(|it| it.to));
+            record.reported.cursor.pending = 0;
         }
         self.access.record(order);
     }

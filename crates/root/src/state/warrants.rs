@@ -28,6 +28,7 @@ impl State {
             reach: self.reach(depot),
             nonce,
             unsigned_to: self.unsigned_to,
+            written_off_to: self.depots[depot as usize].written_off_to,
             ..Terms::default()
         };
         Some(Warrant { terms, ..Warrant::default() }.into())

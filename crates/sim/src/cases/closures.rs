@@ -184,8 +184,7 @@ fn an_operator_can_give_up_what_is_pending_at_a_retired_depot_that_is_gone() {
 }
 
 #[test]
-#[should_panic(expected = "a discarded reading counts")]
-fn known_issue_readings_that_were_discarded_while_their_depot_was_retired_and_away_count_if_it_is_brought_back() {
+fn readings_that_were_discarded_while_their_depot_was_retired_and_away_stay_so_if_it_is_brought_back() {
     let mut world = with_a_reading_to_pass_on();
     after(&mut world, KILL, 30_000);
     discard(&mut world, None);

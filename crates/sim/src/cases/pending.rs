@@ -136,3 +136,20 @@ fn a_break_keeps_many_in_several_batches() {
     world.sites[1].log().batches(-1, Time::MAX, &mut measure).unwrap();
     assert!(largest <= 10_000, "{largest}");
 }
+
+/// The first time has counted at the old depot, and the second has not.
+#[test]
+fn a_value_that_is_pending_rejects_none_that_may_have_counted_and_the_first_still_stands() {
+    let mut world = hushed(Plan { true_clocks: false, ..plan() });
+    let [counted, new] = [2000, 1000].map(|age| now(&world) - age);
+    send(&mut world, 0, &[(counted, 1)]);
+    after(&mut world, Action::cut(OLD, None), 1000);
+    move_truck(&mut world, (0, 1), 5000);
+    for value in [2, 1, 1, 2] {
+        let receipt = send(&mut world, 1, &[(counted, value), (new, value)]);
+        assert_eq!((receipt.pending, receipt.rejected), (2, Vec::new()));
+    }
+    after(&mut world, Action::Mend { node: OLD }, 30_000);
+    assert_eq!(send(&mut world, 1, &[(new, 2)]).duplicate, 1);
+    assert_eq!(at_rest(&mut world), [(1, 0), (1, 0), (0, 0)]);
+}

@@ -378,3 +378,19 @@ fn a_message_without_a_time_that_is_posted_to_both_depots_just_before_a_move_cou
     assert_eq!(deliver(&network, "d2", "/api/v1/readings", None, &twin.to_string()), 200);
     assert_eq!(["d1", "d2"].map(|depot| readings_once_settled(&network, depot)), [1, 0]);
 }
+
+#[test]
+#[should_panic(expected = "it counts twice")]
+fn known_issue_pending_accept_counts_a_reading_that_an_absent_depot_has_counted() {
+    let mut network = start();
+    let reading = json!([{"sensor": "t1", "time": now(), "value": 4}]).to_string();
+    assert_eq!(deliver(&network, "d1", "/api/v1/readings", None, &reading), 200);
+    network.await_source("d1", "has it", |source| source["readings"] == 1);
+    network.kill("d1");
+    apply_move(&network);
+    network.await_source("d2", "has heard", |source| source["fleet"] == 1);
+    assert_eq!(deliver(&network, "d2", "/api/v1/readings", None, &reading), 200);
+    network.await_source("d2", "keeps it", |source| source["pending"] == 1);
+    succeeded(network.cli("r1", &["pending", "accept", "d2"]));
+    assert_eq!(readings_once_settled(&network, "d2"), 0, "it counts twice");
+}
