@@ -1,18 +1,25 @@
-# An old image's readings count under newer labels than their receipts name
+# An old image's readings counted under newer labels than their receipts named
 
-**How it showed.** A check from outside put back an image from before a relabel, and sent it a reading before it linked. The receipt had `fleet: 0`, and the archive has 1.
+**Found by** a check from outside.
 
-**Cause.** A rebase offers a reading under the number that its sensor has in the line. That line has heard of the relabel.
+**How it showed.** It put back an image from before a relabel, and sent it a reading before it linked. The receipt had `fleet: 0`, and the reading counted under the labels of 1.
+After a restore and a lost disk, the same befell log that was ahead of the clock, which is offered and not replayed.
 
-**Still open.** These were weighed from the code, and none was built.
+**Cause.** A rebase offered a reading under the number that its sensor had in the line. That line had heard of the relabel.
 
 | Option | Against |
 |---|---|
-| Keep the old number | A query that was added after the relabel leaves that number out of its later windows, so the reading would be in no row. The archive's `fleet` goes by log time, and would name a version that has other labels |
-| Keep it, and have the roots put the sensor back into those queries | That is the whole fix, with a `fleet` for each batch in the archive. It [was built once](../replaced/old-copy-logs-under-old-labels.md), and would now need an entry in the catalog's history too |
-| Keep it only for readings from before the line heard of the relabel | No query leaves those out, but an image's are later. It would help [strays after a restore](restore-and-lost-disk-relabelled.md) only if the new line heard no sooner than the old one had |
-| Log it again at a later time | The contract lets such a reading count later, so this would meet its letter. The labels would be the same as now |
+| Keep the old number | A query that was added after the relabel leaves that number out, so the reading would be in no row |
+| Never leave a number out | Putting a query again is the only way to shed the groups of old labels |
+| Answer 503 until the depot links | Every restart in an outage would silence its siren |
+| Log it again at a later time | It meets the contract's letter, with the same wrong labels |
+| **Keep the number, and have the roots revive it** | Chosen |
 
-The present labels are at least those that the sensor had when the reading was taken, and every query and rule has the reading.
+**Fix.** `Depot::offer` keeps the number. The depot then holds its reports until [the roots have revived it](newer-query-left-out-a-retired-sensor.md). A run under a rule that reads the old label is cut at the report that shows it.
+The lab's checker had expected the present labels of a reading that counts later, and now demands its receipt's.
 
-**Test.** `known_issue_a_reading_that_an_old_image_takes_before_it_links_counts_under_newer_labels`.
+**What is left.** [`record --logged` can name another version](../../docs/known-issues/wrong/record-can-name-another-fleet-than-an-old-images-receipt.md) with the same labels.
+
+**Cost.** A round trip and a second welcome before such a depot reports. The sensor is out of `latest` until its next reading.
+
+**Tests.** `a_reading_that_an_old_image_takes_before_it_links_keeps_its_labels_in_every_query` and `log_that_is_ahead_keeps_its_labels_after_a_restore_and_a_lost_disk`.

@@ -10,7 +10,7 @@ Fourteen runs had faults for 60 to 200 s each, on builds of 8c4d8cd7 and 5365d4b
 | Found | Outcome |
 |---|---|
 | After two restores and a lost disk, 524 readings were archived under fleet 2, where their receipts had 8 to 10 | Fixed. The new disk had logged what its roots share with the backup's. That record was then copied onto the log that it took back, and lowered every version there. `a_reading_that_a_new_disk_takes_before_its_sequel_changes_no_earlier_readings_fleet` shows it |
-| An old image's or a clone's readings counted under a newer fleet than their receipts named, in 8 runs | Open, as [a known issue](../../docs/known-issues/wrong/readings-that-an-old-image-takes-before-it-links-count-under-newer-labels.md) |
+| An old image's or a clone's readings counted under a newer fleet than their receipts named, in 8 runs | [Fixed later](../bugs/old-image-and-newer-labels.md) |
 | After a restore, with hubs failing every few seconds, depots were stale for minutes. In 3 runs one was so for up to 21 snapshots while its hub was not `throttled` | Open, and not traced. Three hubs have the least limit, and the faults cost many handshakes |
 | `reset_at` shows only the last of several losses between two reports | Now documented. `record` names each |
 | A note was dropped. It was made at a depot that had not heard that the sensor had moved | Now documented as a limit |

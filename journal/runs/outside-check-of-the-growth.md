@@ -15,7 +15,7 @@ Only tokens, edits, defrosts, and crashes and restores without an archive were r
 | Found | Outcome |
 |---|---|
 | At a quiet depot, an excursion that outlasted its grace paged up to 65 s late, with no fault | The two features were built apart, and a resting depot did not look at spells. It now reports when one ends. A simulated case shows that, and real processes have not been tried since |
-| Readings that an old image takes before it links count under newer labels than their receipt names | [A known issue](../../docs/known-issues/wrong/readings-that-an-old-image-takes-before-it-links-count-under-newer-labels.md) |
+| Readings that an old image takes before it links count under newer labels than their receipt names | [Fixed later](../bugs/old-image-and-newer-labels.md) |
 | `record` and `ask` called archived readings lost after an old image | [Fixed](../bugs/fetched-log-listed-as-lost.md) |
 
 It corrected two errors of its own after failed runs, and nobody has checked those. It had kept a relabelled sensor in `latest`, and its gateway had sent again only from the last of two resets.

@@ -59,7 +59,7 @@ pub(crate) struct Description {
     pub from: Time,
     pub is_retired: bool,
     pub number: SensorNo,
-    version: Version,
+    pub version: Version,
     /// When its history began. Roots that are founded anew give out versions and numbers again.
     pub founded: Time,
 }

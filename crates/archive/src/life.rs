@@ -83,6 +83,18 @@ impl Life {
         described_by(&self.descriptions, &row.depot, row.number, row.fleet.zip(row.logged_at))
     }
 
+    /// A version of the fleet that has a reading's labels. That of its log time lacks them if another disk had heard of a relabel by then.
+    pub fn fleet_of(&self, row: &Row) -> Option<tiertrack_query::Version> {
+        let before_relabel = |place: usize| {
+            let own = Some(&self.descriptions[place]).filter(|it| it.is_retired)?;
+            let is_heir =
+                |it: &&Description| (it.version, it.founded, &it.depot) == (own.version, own.founded, &own.depot);
+            self.descriptions.iter().filter(is_heir).find(|it| !it.is_retired)?;
+            Some(self.descriptions[..place].iter().rfind(|it| it.has_number_of(own))?.version)
+        };
+        row.fleet.map(|fleet| self.subject_of(row).and_then(before_relabel).unwrap_or(fleet))
+    }
+
     /// When the fleet's history began. What it says of earlier times is as a migration found it.
     pub fn described_from(&self) -> Option<Time> {
         self.descriptions.first().map(|it| it.founded)

@@ -66,8 +66,8 @@ impl Witness<'_> {
                     complain(Kind::Clock, "logged before it was read");
                 }
                 steps.extend(own.filter(|it| self.is_first_disk(it.0)).map(|it| (logged_at, sent.batches[it.0].step)));
-                let offered = || Reading { sensor: fleet.fed_by(line.name, self.step_at(logged_at)), ..all[0].1 };
-                let reading = own.map_or_else(offered, |it| it.1);
+                // One that counts later than it was acknowledged keeps its labels too.
+                let reading = own.unwrap_or(&all[0]).1;
                 if reading.thousandths() != (Reading { value, ..reading }).thousandths() {
                     complain(Kind::Count, &format!("that was sent as {}", reading.value));
                 }
@@ -102,12 +102,6 @@ impl Witness<'_> {
 
     fn sightings(&self) -> &[Sighting] {
         &self.watched.depots[self.depot].sightings
-    }
-
-    /// A reading that counts later than it was acknowledged has the labels of then.
-    fn step_at(&self, logged_at: Ms) -> Step {
-        let covering = self.sightings().iter().filter(|seen| seen.source.covered_to >= Some(logged_at));
-        covering.map(|seen| seen.source.step).min().unwrap_or(0)
     }
 
     /// An old copy may log under an old fleet.

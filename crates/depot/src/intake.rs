@@ -199,6 +199,7 @@ impl<L: Log> Depot<L> {
 
     /// Logs what is new among readings that this depot has acknowledged before. They are rejected only if they conflict. If `logged_at` is
     /// given it must be free, and they go under the fleet that the log has last heard of. A sensor that has left that keeps its number.
+    /// So does one that has been relabelled, since a reading keeps the labels that it was acknowledged under.
     pub fn offer(
         &mut self,
         now: Now,
@@ -215,7 +216,9 @@ impl<L: Log> Depot<L> {
                 Origin::Checked => self.numbering.relabels.stay(&sensor),
                 _ => self.numbering.all_of_name(name),
             };
-            (Ok(Incoming { sensor: name, time, value }), *numbers.iter().rfind(works).unwrap_or(&sensor))
+            let is_other_stay = |no: &&SensorNo| **no < sensor || !self.numbering.relabels.stay(&sensor).contains(no);
+            let present = numbers.iter().rfind(works).filter(is_other_stay);
+            (Ok(Incoming { sensor: name, time, value }), *present.unwrap_or(&sensor))
         };
         let (items, numbers): (Vec<_>, Vec<_>) = readings.iter().map(named).unzip();
         let (draft, receipt) = self.judge_batch(now, origin, (&items, &numbers), false)?;

@@ -170,7 +170,8 @@ impl<'a, L: Log> Judge<'a, L> {
                 // It may have left, come back and been retired.
                 let number = number.or(last.filter(|_| own.is_some() || self.origin == Origin::Rescued));
                 let is_over = |no| {
-                    self.depot.retired_at(no).is_some_and(|at| incoming.time > at) && self.origin != Origin::Accepted
+                    self.depot.retired_at(numbering.relabels.last(no)).is_some_and(|at| incoming.time > at)
+                        && self.origin != Origin::Accepted
                 };
                 // A broker may have queued it before its sensor was retired, and its publisher cannot be told.
                 let was_working = |&no: &SensorNo| self.depot.retired_at(no) >= Some(incoming.time) && !has_left(no);

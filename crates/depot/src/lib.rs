@@ -40,6 +40,7 @@ mod requests;
 mod resets;
 mod rest;
 mod retirement;
+mod revival;
 mod sealing;
 mod sequel;
 mod session;
@@ -201,6 +202,7 @@ pub struct Depot<L> {
     note_replies: BTreeMap<u64, Option<(u64, Option<tiertrack_protocol::relay::Outcome>)>>,
     /// The roots' last word on claims, with the id of the message that it answers, until the daemon takes it.
     heard_applied: Option<(tiertrack_query::Version, Time)>,
+    revival: revival::Revival,
     heard_claims: Option<(u64, tiertrack_protocol::claims::Claims)>,
     /// The roots' last answer about its list of excursions, and the id of the question.
     heard_list: Option<(u64, Box<tiertrack_protocol::lists::ListDifference>)>,
@@ -281,6 +283,7 @@ impl<L: Log> Depot<L> {
             farewell: None,
             note_replies: BTreeMap::new(),
             heard_applied: None,
+            revival: Default::default(),
             heard_claims: None,
             heard_list: None,
             hearings_read: Default::default(),

@@ -27,8 +27,10 @@ impl<L: Log> Depot<L> {
         // The lease of a restart is waited out. Covering it early would put the next restart's further ahead.
         let clock = self.clock.at(now);
         let to = session.next_time(if self.sealed > clock + SEAL_LEASE { self.sealed } else { clock });
-        let is_too_soon =
-            self.parents.is_out_of_touch(now.mono) || self.holes.holds_report() || self.leans_on_earlier_boot(to)?;
+        let is_too_soon = self.parents.is_out_of_touch(now.mono)
+            || self.holes.holds_report()
+            || self.awaits_revival(now.mono)
+            || self.leans_on_earlier_boot(to)?;
         let sealing = if is_too_soon { Ok(()) } else { self.seal(to) };
         let session = self.session.as_mut().expect("it was there a moment ago");
         if is_too_soon {

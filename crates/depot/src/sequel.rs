@@ -1,7 +1,7 @@
 //! The log that carries on from a restored cursor: its **sequel**.
 //!
 //! After a restore, hubs and the archive hold what had counted since the backup. As strays, those readings would get new log times, and so
-//! the present labels, and no rule that has ended since. So a depot first asks where the logs under its name end, and takes the newest if
+//! be under no rule that has ended since. So a depot first asks where the logs under its name end, and takes the newest if
 //! its own lacks that. What joins its line becomes its line. The rest is offered to intake before any log time is sealed.
 //!
 //! Only marks say what carries on from the cursor. Whatever is not taken here comes back as a stray, so no total rests on this.

@@ -48,6 +48,9 @@ pub enum Body {
     /// Asks the root when this version of the fleet was applied.
     WantApplied(Version),
     Applied(Version, Time),
+    /// Asks the root to [revive](tiertrack_query::Catalog::revive) these sensors. A new config is the answer, unless it cannot.
+    Revive(Vec<(SensorNo, Time)>),
+    CannotRevive,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,7 +98,7 @@ impl Relayed {
     }
 
     pub fn is_reply(&self) -> bool {
-        matches!(self.body, Body::Reply(_) | Body::Claims(_) | Body::Listed(_) | Body::Applied(..))
+        matches!(self.body, Body::Reply(_) | Body::Claims(_) | Body::Listed(_) | Body::Applied(..) | Body::CannotRevive)
     }
 
     /// In bytes, roughly.
@@ -104,6 +107,8 @@ impl Relayed {
             Body::Check(_, parcel) | Body::Pass(parcel) | Body::Passed(parcel, _) => parcel.size(),
             Body::WantApplied(_) | Body::Applied(..) => size_of::<(Version, Time)>(),
             Body::Reply(runs) => runs.len(),
+            Body::Revive(sensors) => size_of_val(&sensors[..]),
+            Body::CannotRevive => 0,
             Body::Claim(all) | Body::Claims(all) => all.iter().map(claims::size).sum(),
             Body::WantClaims { after } => after.len(),
             Body::Compare(digests) => 20 * (1 + digests.parts.len()),

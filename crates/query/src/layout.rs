@@ -79,7 +79,7 @@ pub struct Layout {
     pub monitors: Vec<Monitor>,
     /// The last log time at which a sensor was working, where no version of the fleet says so. Only a migrated catalog has any.
     pub ended: BTreeMap<SensorNo, Time>,
-    /// For each retired sensor that an old copy went on logging for, the newest of those readings. Only a migrated catalog has any.
+    /// For each retired sensor that has been [revived](crate::Catalog::revive), the time up to which every query has its readings.
     pub revived: BTreeMap<SensorNo, Time>,
     pub lineage: Lineage,
     /// Which roots gave out its versions, oldest first. The digest leaves it out, since it matters only once a new version is mentioned.

@@ -2,12 +2,13 @@
 //!
 //! A new query should have no group for a label that was corrected long ago. But a depot that is offline goes on logging
 //! for a sensor until it hears of the retirement, and those readings belong in the query's windows. So a sensor is left out
-//! only once its depot has been covered past the change. Nothing that is dated later counts for it. A migrated catalog may have sensors for
-//! which something was. Those are **revived**: they are in every query whose windows their readings may fall in, and in every rule.
+//! only once its depot has been covered past the change, or has been retired itself. If later readings are to count for it after all, it is
+//! first **revived**: it is then in every query whose windows they may fall in, and in every rule.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, DepotId, Sensor, Time, Version};
+use crate::catalog::too_many_groups;
+use crate::{Catalog, DepotId, Problems, Sensor, SensorNo, Time, Version};
 
 /// What one depot is known to have heard, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +69,27 @@ impl Catalog {
         let ends_one =
             |heard: &&Heard| entry.sensors.iter().any(|it| it.is_working_in(fleet) && it.is_retired_by(heard.fleet));
         later.find(ends_one).map(|heard| heard.from)
+    }
+
+    /// The sensors that a query or a rule leaves out because their depot had been retired, though it may have logged for them since it
+    /// was covered under `fleet`. Not those that have been revived up to `time`.
+    pub fn gone_with(&self, depot: DepotId, fleet: Version, time: Time) -> Vec<SensorNo> {
+        let (entry, windowed) = (&self.depots[depot as usize], self.queries.values().filter(|it| it.since.is_some()));
+        let last = windowed.map(|it| it.born).chain(self.rules.all().map(|it| it.1.terms.born)).max().unwrap_or(0);
+        let is_gone = |it: &Sensor| !it.is_retired_by(fleet) && entry.retirements.went_with_depot(it, last);
+        let gone = (0..=SensorNo::MAX).zip(&entry.sensors).filter(|it| is_gone(it.1));
+        gone.map(|it| it.0).filter(|no| entry.revived.get(no) < Some(&time)).collect()
+    }
+
+    /// Revives retired sensors, each for readings up to a time. It is refused if a percentile would outgrow their depot.
+    pub fn revive(&mut self, depot: DepotId, sensors: &[(SensorNo, Time)]) -> Result<(), Problems> {
+        let mut changed = self.clone();
+        changed.version += 1;
+        changed.depots[depot as usize].revived.extend(sensors.iter().copied());
+        let overfull = changed.find_groups(self);
+        Problems::check(overfull.iter().map(|id| too_many_groups().describe(&self.queries[id].name)))?;
+        *self = changed;
+        Ok(())
     }
 
     /// Tells the catalog of a [`Coverage`]. Only queries and rules that are added afterwards are affected.

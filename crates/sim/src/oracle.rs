@@ -108,6 +108,16 @@ impl Oracle {
         ensure!(answers.version >= self.version, "the version moved backward: from {}", self.version);
         self.version = answers.version;
         self.roll_forward(state);
+        for (depot, entry) in state.catalog().depots.iter().enumerate() {
+            for (&no, &newest) in &entry.revived {
+                let went_with_it = entry
+                    .sensors
+                    .iter()
+                    .all(|it| (Some(0)..=entry.sensors[usize::from(no)].retired).contains(&it.retired));
+                self.truths[depot].events.was_revived |= went_with_it;
+                self.watches.values_mut().for_each(|it| it.revive(&self.at_roots, (depot, no.into()), newest));
+            }
+        }
 
         let mut listed: Vec<(usize, &Source)> = Vec::new();
         for source in answers.sources.iter().chain(&answers.retired) {

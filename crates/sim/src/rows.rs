@@ -5,7 +5,7 @@ mod ranking;
 mod totals;
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashMap;
@@ -90,6 +90,8 @@ pub struct Watch {
     whole: Group,
     /// By depot, the version of the fleet up to which its retired sensors are left out.
     forgotten: Vec<Version>,
+    /// Those that it takes in after all.
+    revived: BTreeSet<(usize, usize)>,
     /// By depot and sensor.
     group_of: Vec<Vec<Option<usize>>>,
     /// By depot, how many of its facts are in `running`.
@@ -123,6 +125,7 @@ impl Watch {
             groups,
             numbers: HashMap::default(),
             forgotten,
+            revived: BTreeSet::new(),
             whole,
             group_of,
             folded,
@@ -149,7 +152,8 @@ impl Watch {
             self.group_of[depot].resize(entry.sensors.len(), None);
             for (number, sensor) in entry.sensors.iter().enumerate() {
                 let is_forgotten = sensor.retired_in.is_some_and(|version| Some(&version) <= self.forgotten.get(depot));
-                let is_due = !is_forgotten && !entry.retired && self.group_of[depot][number].is_none();
+                let is_in = !is_forgotten && !entry.retired || self.revived.contains(&(depot, number));
+                let is_due = is_in && self.group_of[depot][number].is_none();
                 if let Some(values) = self.question.group_of(&sensor.labels).filter(|_| is_due) {
                     self.group_of[depot][number] = Some(self.join(values, depot, number));
                     // A depot that was retired when the query came may be back, with readings that were passed over.
@@ -158,6 +162,14 @@ impl Watch {
                     }
                 }
             }
+        }
+    }
+
+    /// Takes in a retired sensor that may have readings up to this time.
+    pub fn revive(&mut self, roster: &Roster, sensor: (usize, usize), newest: Time) {
+        if self.since.is_some_and(|(_, since)| since <= newest) && self.revived.insert(sensor) {
+            self.beside.iter_mut().for_each(|other| _ = other.revived.insert(sensor));
+            self.enrol(roster);
         }
     }
 

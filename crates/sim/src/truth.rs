@@ -61,6 +61,8 @@ pub struct Events {
     /// Where each copy ended that was put back on a machine which had acknowledged more.
     pub put_back_to: Vec<Time>,
     pub was_retired: bool,
+    /// It has turned up since, and later rules have taken in the sensors that went with it.
+    pub was_revived: bool,
     pub damage: Vec<Gap>,
     /// The last log time that any of its disks has dropped.
     pub trimmed_to: Option<Time>,

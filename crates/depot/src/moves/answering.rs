@@ -69,7 +69,11 @@ impl<L: Log> Depot<L> {
                 Ok(())
             }
             Body::Passed(parcel, limits) => self.take_parcel(now, &message, parcel, limits),
-            Body::WantApplied(_) => Ok(()),
+            Body::WantApplied(_) | Body::Revive(_) => Ok(()),
+            Body::CannotRevive => {
+                self.revival.refused_to = self.log.last_time();
+                Ok(())
+            }
             &Body::Applied(fleet, time) => {
                 self.heard_applied = Some((fleet, time));
                 Ok(())
@@ -112,7 +116,7 @@ impl<L: Log> Depot<L> {
                 && !self.has_twin(&parcel.names[name], point)?
             {
                 let list = if Some(&time) <= limits.get(name) { &mut readings } else { &mut suspect };
-                list.push(Reading { sensor, time, value });
+                list.push(Reading { sensor: self.number_at(sensor, time), time, value });
             }
         }
         // One that is left pending is taken too. If it turns out to have counted elsewhere, nothing here will remember that.

@@ -142,7 +142,9 @@ impl<L: Log> Depot<L> {
     /// A sensor's reading waits for the first of these whose time it is not past.
     fn waits(&self, no: SensorNo, can_judge_to: Time, newest_in_gap: Time) -> [(Wait, Time); 6] {
         let stay = self.latest_stay(self.name_of(no));
-        let retired_at = self.retired_at(no).filter(|_| self.numbering.working(self.name_of(no)).is_none());
+        let retired_at = self
+            .retired_at(self.numbering.relabels.last(no))
+            .filter(|_| self.numbering.working(self.name_of(no)).is_none());
         [
             (Wait::MovedAway, if stay.is_some_and(|it| it.left.is_some()) { can_judge_to } else { -1 }),
             (Wait::MovedHere, stay.and_then(|it| it.came).unwrap_or(-1).min(can_judge_to)),

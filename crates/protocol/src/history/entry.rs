@@ -115,6 +115,11 @@ pub enum Act {
         depot: DepotId,
         note: Box<DepotNote>,
     },
+    /// Later queries and rules take in these retired sensors after all, each for readings up to a time.
+    Revived {
+        depot: DepotId,
+        sensors: Vec<(SensorNo, Time)>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,8 +173,17 @@ impl Act {
 
     /// Whether it makes a new version of the catalog.
     pub fn changes_catalog(&self) -> bool {
-        use Act::{Begin, DeleteQuery, DeleteRule, Fleet, PutQuery, PutRule};
-        matches!(self, Begin(_) | Fleet(_) | PutQuery { .. } | DeleteQuery { .. } | PutRule { .. } | DeleteRule { .. })
+        use Act::{Begin, DeleteQuery, DeleteRule, Fleet, PutQuery, PutRule, Revived};
+        matches!(
+            self,
+            Begin(_)
+                | Fleet(_)
+                | PutQuery { .. }
+                | DeleteQuery { .. }
+                | PutRule { .. }
+                | DeleteRule { .. }
+                | Revived { .. }
+        )
     }
 
     /// Whether one history cannot have both, if each was made in ignorance of the other.
@@ -233,6 +247,7 @@ impl Entry {
                     catalog.rules.start(id, lags.iter().map(|lag| since - lag).collect());
                 }
             }
+            Act::Revived { depot, sensors } => catalog.revive(*depot, sensors)?,
             Act::DeleteRule { name } => drop(catalog.delete_rule(name, self.time)),
             _ => {}
         }

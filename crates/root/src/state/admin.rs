@@ -63,6 +63,19 @@ impl State {
         }
     }
 
+    /// Makes a change of the catalog that no operator has asked for. Returns whether it could.
+    pub(super) fn change_unasked(&mut self, time: Time, act: Act) -> bool {
+        let (before, entry) = (self.catalog.clone(), self.entry("the roots".into(), time, act));
+        if let Err(problems) = entry.apply_to(&mut self.catalog) {
+            tracing::error!(%problems, act = ?entry.act, "cannot change the catalog");
+            return false;
+        }
+        let (what, outcome) = self.enact(&entry, None);
+        self.conclude(&before, &entry, what, &outcome);
+        self.record(entry);
+        true
+    }
+
     /// Makes a change that other roots made first.
     pub(super) fn replay(&mut self, entry: Entry) {
         match entry.act {
@@ -206,6 +219,10 @@ impl State {
                 let (id, rule) = self.catalog.rules.named(name).expect("it has just been put");
                 return (format!("put rule {name}: {}", json(text)), Outcome::Rule { id, since: rule.terms.since });
             }
+            Act::Revived { depot, sensors } => {
+                let name = &self.catalog.depots[*depot as usize].name;
+                format!("took {} retired or relabelled sensors of {name} back into later queries", sensors.len())
+            }
             Act::DeleteQuery { name } => format!("deleted query {name}"),
             Act::DeleteRule { name } => format!("deleted rule {name}"),
             Act::CreateToken { name, token } => {
@@ -234,7 +251,7 @@ impl State {
         if matches!(entry.act, Act::PutRule { .. } | Act::DeleteRule { .. }) {
             self.follow_rules();
         }
-        self.revise(before, is_new_fleet);
+        self.revise(before, is_new_fleet || matches!(entry.act, Act::Revived { .. }));
         if self.catalog.version != before.version {
             (0..self.depots.len() as DepotId).for_each(|depot| self.hold_forgotten_windows(depot, before.version + 1));
             self.backlog.follow(&self.catalog, time);

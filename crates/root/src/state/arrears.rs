@@ -118,6 +118,7 @@ impl State {
         if self.is_let_go(id) && self.owes(id) {
             self.note_heard_of(id, self.now);
             self.readmit(id);
+            self.revive_with_depot(id);
         }
     }
 

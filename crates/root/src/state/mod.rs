@@ -74,6 +74,7 @@ mod releases;
 mod report;
 mod review_queue;
 pub(super) mod revisions;
+mod revivals;
 pub(super) mod rows;
 mod staged;
 mod throttled;

@@ -25,6 +25,14 @@ impl State {
                 }
                 continue;
             }
+            if let Body::Revive(_) | Body::CannotRevive = message.body {
+                if let (Body::Revive(sensors), true) = (&message.body, self.hub_of(from) == Some(hub))
+                    && !self.revive(from, sensors)
+                {
+                    self.tell(hub, RootToHub::relayed(from, Relayed { body: Body::CannotRevive, ..message }, None));
+                }
+                continue;
+            }
             if let Body::Note(note) = &message.body {
                 // A depot that has been let go has no hub of its own.
                 let outcome =

@@ -288,8 +288,7 @@ fn a_restore_leaves_a_retired_depot_in_the_past_that_it_had_filled_in() {
 }
 
 #[test]
-#[should_panic(expected = "a newer query leaves it out")]
-fn known_issue_a_query_that_is_newer_than_a_retirement_leaves_out_readings_that_count_later() {
+fn a_query_that_is_newer_than_a_retirement_has_the_readings_that_count_later() {
     let mut world = network();
     play(&mut world, &[(CUT, 0), (RETIRE, 30_000)]);
     let time = world.control.time(world.now);

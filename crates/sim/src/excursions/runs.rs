@@ -108,7 +108,7 @@ impl Ruling {
         let is_due = self.since.is_some() && made_at < truth.covered_to && has_come;
         let mut retired_unheard = BTreeMap::new();
         let had_left = *retired && entry.sensors.iter().all(|it| it.retired_in.is_some_and(|it| it < self.born));
-        let has_heard = cursor.version >= self.born && !(had_left && made_at == Time::MAX);
+        let has_heard = cursor.version >= self.born && !(had_left && made_at == Time::MAX && !truth.events.was_revived);
         if trail.heard_at.is_none() && (has_heard || is_due || (scene.is_at_rest && !retired)) {
             trail.heard_at = Some(truth.covered_to);
             retired_unheard = std::mem::take(&mut trail.retired);

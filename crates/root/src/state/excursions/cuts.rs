@@ -92,9 +92,15 @@ impl State {
 
     /// A sensor that has an event after it ended was still working on this disk, which is an old copy. Its run is cut as at
     /// any retirement, and not where another disk heard of that.
-    pub(super) fn cut_outlasting(&mut self, Report { depot, relabels, .. }: Report, events: &[ExcursionEvent]) {
-        let (time, ended) = (self.cursor(depot).time, &self.catalog.depots[depot as usize].ended);
-        for event in events.iter().filter(|it| ended.get(&it.sensor).is_some_and(|&ended| ended < it.at)) {
+    pub(super) fn cut_outlasting(&mut self, Report { depot, before, relabels }: Report, events: &[ExcursionEvent]) {
+        let (time, entry) = (self.cursor(depot).time, &self.catalog.depots[depot as usize]);
+        let outlasts = |it: &&ExcursionEvent| {
+            entry.ended.get(&it.sensor).is_some_and(|&ended| ended < it.at)
+                || it.at > before.time
+                    && entry.revived.contains_key(&it.sensor)
+                    && entry.sensors[usize::from(it.sensor)].is_retired_by(before.fleet)
+        };
+        for event in events.iter().filter(outlasts) {
             let Some(&start) = self.excursions.open.get(&(depot, event.sensor, event.rule)) else { continue };
             let id = ExcursionId { start, depot, sensor: event.sensor, rule: event.rule };
             if self.under_last_number(id, relabels) != id {

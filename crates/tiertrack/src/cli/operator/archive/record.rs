@@ -33,7 +33,8 @@ pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Re
     let homes = homes(root.as_ref(), std::slice::from_ref(&sensor));
     block_on(async {
         let wanted = Wanted::Sensors([sensor.clone()].into());
-        let selection = Archive::open(&archive.archive)?.select_with_homes(wanted, period.clone(), homes).await?;
+        let archive = Archive::open(&archive.archive)?;
+        let selection = archive.select_with_homes(wanted, period.clone(), homes).await?;
         let selection = selection.with_later_losses().await;
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
         let mut is_empty = true;
@@ -42,6 +43,7 @@ pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Re
             write!(out, "{},{}", Rfc3339(time), Thousandths(value))
         };
         if logged {
+            let life = archive.fleet_history(|name| name == sensor).await?.remove(&sensor);
             writeln!(out, "time,value,depot,logged_at,fleet")?;
             let (mut rows, mut depot) = (pin!(selection.rows(&sensor)), (Arc::from(""), String::new()));
             while let Some(rows) = rows.try_next().await? {
@@ -53,7 +55,8 @@ pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Re
                     write!(out, ",{},", depot.1)?;
                     row.logged_at.map_or(Ok(()), |time| write!(out, "{}", Rfc3339(time)))?;
                     write!(out, ",")?;
-                    row.fleet.map_or(Ok(()), |fleet| write!(out, "{fleet}"))?;
+                    let fleet = life.as_ref().map_or(row.fleet, |life| life.fleet_of(&row));
+                    fleet.map_or(Ok(()), |fleet| write!(out, "{fleet}"))?;
                     writeln!(out)?;
                 }
             }

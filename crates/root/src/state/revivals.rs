@@ -1,0 +1,38 @@
+//! Takes retired sensors back into the queries and rules that left them out, before more of their readings count.
+//!
+//! A depot asks for that, and holds its reports until its config has it. For a retired depot that turns up, the root does so unasked.
+
+use std::collections::BTreeMap;
+
+use tiertrack_protocol::history::Act;
+use tiertrack_query::{DepotId, Millis, SensorNo, Time};
+
+use super::State;
+
+/// A revival reaches this far ahead, so that a depot can cause only one for each sensor in that time.
+const AHEAD: Millis = 86_400_000;
+
+impl State {
+    /// Returns `false` if the depot is to report without it.
+    pub(super) fn revive(&mut self, depot: DepotId, wanted: &[(SensorNo, Time)]) -> bool {
+        let (entry, now) = (&self.catalog.depots[depot as usize], self.ticked_at.unwrap_or(0));
+        let is_news = |&&(no, newest): &&(SensorNo, Time)| {
+            entry.sensors.get(usize::from(no)).is_some_and(|it| it.retired.is_some())
+                && entry.revived.get(&no) < Some(&newest)
+        };
+        let reach = |newest| if newest <= now + AHEAD / 2 { now + AHEAD } else { Time::MAX };
+        let sensors = BTreeMap::from_iter(wanted.iter().filter(is_news).map(|&(no, newest)| (no, reach(newest))));
+        sensors.is_empty()
+            || self.gathering.bars_changes
+            || self.change_unasked(now, Act::Revived { depot, sensors: sensors.into_iter().collect() })
+    }
+
+    /// Call before a retired depot that was let go is placed again.
+    pub(super) fn revive_with_depot(&mut self, depot: DepotId) {
+        let now = self.ticked_at.unwrap_or(0);
+        let gone = self.catalog.gone_with(depot, self.cursor(depot).fleet, now);
+        if !self.is_as_release_0_4 {
+            self.revive(depot, &Vec::from_iter(gone.into_iter().map(|no| (no, now))));
+        }
+    }
+}
