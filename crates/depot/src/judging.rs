@@ -9,7 +9,7 @@ use std::io;
 
 use tiertrack_protocol::rejections::Reason;
 use tiertrack_protocol::timing::READING_AHEAD;
-use tiertrack_protocol::{Now, YEAR_2000};
+use tiertrack_protocol::{END_OF_TIME, Now, YEAR_2000};
 use tiertrack_query::{Doubt, Found, Gap, Log, MAX_VALUE, Millis, Reading, Record, SensorNo, Time, gap_in};
 
 use super::intake::{EARLY, Incoming, IntakeError, decimal};
@@ -211,7 +211,9 @@ impl<'a, L: Log> Judge<'a, L> {
     fn clock_doubt(&self, incoming: Incoming) -> Option<Doubt> {
         let is_unjudged = self.is_first_hand() || self.origin == Origin::Ahead;
         let is_ahead = is_unjudged && incoming.time > self.depot.can_judge_to(self.now);
-        (is_ahead || self.depot.awaits_roots_time(incoming, self.origin)).then_some(Doubt::Clock)
+        let is_confirmed = is_ahead && self.depot.clock.doubtful(self.now).end < END_OF_TIME;
+        let doubt = if is_confirmed { Doubt::Step } else { Doubt::Clock };
+        (is_ahead || self.depot.awaits_roots_time(incoming, self.origin)).then_some(doubt)
     }
 
     /// Where a reading that the log lacks falls in its stay.
@@ -262,7 +264,7 @@ impl<'a, L: Log> Judge<'a, L> {
             Position::Newest => self.spread.admits(reading),
             Position::Between(before, after) => self.spread.admits_late(reading, before, after),
             Position::Unknown(doubt) if self.depot.has_room_for_pending(doubt, self.draft.pending + 1) => true,
-            Position::Unknown(Doubt::Clock) => return Err(IntakeError::ClockInDoubt),
+            Position::Unknown(Doubt::Clock | Doubt::Step) => return Err(IntakeError::ClockInDoubt),
             Position::Unknown(_) => return Err(IntakeError::TooManyPending),
         };
         if !fits {

@@ -107,6 +107,14 @@ pub enum Doubt {
     Retired,
     /// It has only the word of a key that may be a thief's.
     Key,
+    /// It is ahead of a log time that the roots have confirmed, and only a wall clock that has stepped speaks for it.
+    Step,
+}
+
+impl Doubt {
+    pub fn is_of_clock(self) -> bool {
+        matches!(self, Doubt::Clock | Doubt::Step)
+    }
 }
 
 /// How much of the catalog a depot has heard of.

@@ -132,10 +132,10 @@ impl World {
             let is_homeless = roster.newest_of(id).is_some_and(|it| it.retired_in.is_some());
             // One that was kept for a slow clock meets its sensor's retirement next, if it is dated after the log heard of that.
             let is_too_late = doubt == Doubt::Retired
-                || doubt == Doubt::Clock && depots.iter().any(|&depot| self.was_retired_before(depot, (id, time)));
+                || doubt.is_of_clock() && depots.iter().any(|&depot| self.was_retired_before(depot, (id, time)));
             let has_no_judge = depots.iter().any(|&it| roster.depots[it].retired && self.sites[it].process.is_none())
                 || (depots.len() > 1 || is_too_late) && is_homeless;
-            let is_ahead = doubt == Doubt::Clock && time > self.shown.0.time;
+            let is_ahead = doubt.is_of_clock() && time > self.shown.0.time;
             if !(depots.iter().any(|&depot| holes[depot] >= Some(time)) || has_no_judge || is_ahead) {
                 bail!("a reading is pending for good: {:?} for {doubt:?}, and {} more", (id, time), pending.len() - 1);
             }

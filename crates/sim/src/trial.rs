@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tiertrack_protocol::Tuning;
-use tiertrack_query::{Doubt, Millis, Reading};
+use tiertrack_query::{Millis, Reading};
 
 use super::action::Action;
 use super::clock::DAY;
@@ -122,7 +122,7 @@ pub(super) fn play(world: &mut World) -> Result<()> {
 fn rebuild(world: &mut World, depot: usize) -> Result<()> {
     let before = world.oracle.truths[depot].facts.len();
     let ahead = Vec::from_iter(
-        world.oracle.ledger.pending().into_iter().filter(|it| it.1 == Doubt::Clock && it.0.1 > world.shown.0.time),
+        world.oracle.ledger.pending().into_iter().filter(|it| it.1.is_of_clock() && it.0.1 > world.shown.0.time),
     );
     world.plan.ending = Ending::Healed;
     world.act(Action::Wipe { depot })?;

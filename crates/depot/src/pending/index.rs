@@ -18,6 +18,8 @@ pub struct Kept {
     pub value: i64,
     /// It was kept for being ahead of the clock.
     pub was_ahead: bool,
+    /// And the roots had confirmed that clock.
+    pub was_refuted: bool,
 }
 
 /// A sensor and a time.
@@ -85,7 +87,8 @@ impl PendingIndex {
                         time,
                         kept_at: batch.logged_at,
                         value,
-                        was_ahead: doubt == Doubt::Clock,
+                        was_ahead: doubt.is_of_clock(),
+                        was_refuted: doubt == Doubt::Step,
                     });
                 }
                 Record::Resolved(it) => {
@@ -120,7 +123,14 @@ impl PendingIndex {
     /// Those that have any, in order.
     pub fn sensors(&self) -> impl Iterator<Item = SensorNo> {
         let next = |&sensor: &SensorNo| {
-            let end = Kept { sensor, time: Time::MAX, kept_at: Time::MAX, value: i64::MAX, was_ahead: true };
+            let end = Kept {
+                sensor,
+                time: Time::MAX,
+                kept_at: Time::MAX,
+                value: i64::MAX,
+                was_ahead: true,
+                was_refuted: true,
+            };
             self.kept.range(end..).next().map(|it| it.sensor)
         };
         std::iter::successors(self.kept.first().map(|it| it.sensor), next)
@@ -198,7 +208,7 @@ impl PendingIndex {
 
 fn bounds(sensor: SensorNo, times: RangeInclusive<Time>) -> Range<Kept> {
     let (first, last) = times.into_inner();
-    let from = Kept { sensor, time: first, kept_at: Time::MIN, value: i64::MIN, was_ahead: false };
-    let to = Kept { sensor, time: last, kept_at: Time::MAX, value: i64::MAX, was_ahead: true };
+    let from = Kept { sensor, time: first, kept_at: Time::MIN, value: i64::MIN, was_ahead: false, was_refuted: false };
+    let to = Kept { sensor, time: last, kept_at: Time::MAX, value: i64::MAX, was_ahead: true, was_refuted: true };
     from..to.max(from)
 }

@@ -50,7 +50,7 @@ impl Origin {
     /// Of a pending reading on a branch or in a stray. Only these doubts cannot be worked out again.
     pub(crate) fn of_pending(doubt: Doubt) -> Origin {
         match doubt {
-            Doubt::Clock => Origin::Ahead,
+            Doubt::Clock | Doubt::Step => Origin::Ahead,
             Doubt::Key => Origin::Suspect,
             _ => Origin::Offered,
         }
@@ -90,7 +90,8 @@ impl<L: Log> Depot<L> {
 
     /// Whether so many `more` may be kept. Sensors with wrong clocks, and thieves, get only half of the room.
     pub fn has_room_for_pending(&self, doubt: Doubt, more: usize) -> bool {
-        let most = if matches!(doubt, Doubt::Clock | Doubt::Key) { MOST_PENDING / 2 } else { MOST_PENDING };
+        let most =
+            if matches!(doubt, Doubt::Clock | Doubt::Step | Doubt::Key) { MOST_PENDING / 2 } else { MOST_PENDING };
         self.log.tip().facts.pending.count() as usize + more <= most
     }
 }

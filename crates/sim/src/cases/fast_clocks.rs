@@ -63,8 +63,7 @@ fn a_restart_counts_no_reading_that_waits_for_the_clock() {
 }
 
 #[test]
-#[should_panic(expected = "it has counted")]
-fn known_issue_a_restart_after_a_clock_step_counts_readings_from_the_future() {
+fn a_restart_after_a_clock_step_counts_no_reading_from_the_future() {
     restart_counts_nothing_pending_after(Action::SetClock { node: DEPOT, error: LEAD });
 }
 

@@ -33,7 +33,7 @@ impl Line {
 
     /// Whether it is kept only until the depot is sure of the time, and may then be rejected. Clocks that are called true are up to a second out.
     pub fn is_from_the_future(&self) -> bool {
-        matches!(self.record, Err(Record::Pending { reading, doubt: Doubt::Clock }) if reading.time > EPOCH + self.at + 58_000)
+        matches!(self.record, Err(Record::Pending { reading, doubt: Doubt::Clock | Doubt::Step }) if reading.time > EPOCH + self.at + 58_000)
     }
 
     /// Whether its log time is further behind than a clock that is called true can be.
