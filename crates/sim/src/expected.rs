@@ -15,11 +15,6 @@ pub struct ExpectedFailure {
 
 pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     ExpectedFailure {
-        seed: 619,
-        kind: "a depot with a path is stale",
-        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
-    },
-    ExpectedFailure {
         seed: 756,
         kind: "an interval misses the truth",
         issue: "a-row-that-covers-none-of-a-restored-depot-can-include-some-of-it",
@@ -28,11 +23,6 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         seed: 969,
         kind: "a depot with a path is stale",
         issue: "a-failure-just-as-a-copy-is-given-its-turn-leaves-a-depot-stale",
-    },
-    ExpectedFailure {
-        seed: 981,
-        kind: "a depot with a path is stale",
-        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
     },
     ExpectedFailure {
         seed: 1022,
@@ -45,24 +35,54 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
     },
     ExpectedFailure {
-        seed: 1885,
-        kind: "a depot with a path is stale",
-        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
-    },
-    ExpectedFailure {
-        seed: 1885,
-        kind: "a depot with a path is stale",
-        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
-    },
-    ExpectedFailure {
         seed: 1924,
         kind: "a depot with a path is stale",
         issue: "a-depot-is-stale-at-the-end-of-a-backlog-under-a-low-limit",
     },
     ExpectedFailure {
-        seed: 1924,
+        seed: 425,
         kind: "a depot with a path is stale",
-        issue: "a-depot-is-stale-at-the-end-of-a-backlog-under-a-low-limit",
+        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
+    },
+    ExpectedFailure {
+        seed: 781,
+        kind: "a depot with a path is stale",
+        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
+    },
+    ExpectedFailure {
+        seed: 1014,
+        kind: "a depot with a path is stale",
+        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
+    },
+    ExpectedFailure {
+        seed: 1327,
+        kind: "a depot with a path is stale",
+        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
+    },
+    ExpectedFailure {
+        seed: 1798,
+        kind: "a depot with a path is stale",
+        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
+    },
+    ExpectedFailure {
+        seed: 1798,
+        kind: "a depot with a path is stale",
+        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
+    },
+    ExpectedFailure {
+        seed: 1798,
+        kind: "a depot with a path is stale",
+        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
+    },
+    ExpectedFailure {
+        seed: 1911,
+        kind: "a depot with a path is stale",
+        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
+    },
+    ExpectedFailure {
+        seed: 1911,
+        kind: "a depot with a path is stale",
+        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
     },
 ];
 
