@@ -181,6 +181,11 @@ impl<L: Log> Depot<L> {
             None => Switch::at(parts_at.max(cursor.time + Time::from(cursor.is_at_break()))),
         };
         switch.records = self.losses_after(now, switch.sealed)?;
+        let next = switch.sealed + 1;
+        let lists_next = matches!(switch.records.first(), Some(&Record::Lost { from, .. }) if from == next);
+        if !is_same_disk && !lists_next && self.passes_over_a_loss(now, cursor, &switch)? {
+            switch.records.insert(0, Record::Lost { from: next, to: next });
+        }
         // A disk that has nothing of its own in the line may take it in several steps, each of which moves its reset on.
         let is_all_fetched = switch.shared < 0 || self.log.tip().facts.reset_at == Some(switch.shared);
         let at = if is_all_fetched { switch.sealed } else { switch.shared };
@@ -188,6 +193,15 @@ impl<L: Log> Depot<L> {
         self.rebase(switch, Cursor { time: joined_to.unwrap_or(cursor.time), ..cursor })?;
         self.queue().add(rest);
         Ok(joined_to)
+    }
+
+    /// Whether another disk's log takes the times at which damage to this one has lost readings, listed already or not.
+    fn passes_over_a_loss(&self, now: Now, cursor: Cursor, switch: &Switch) -> io::Result<bool> {
+        let Some(mut end) = switch.base.clone().filter(|_| self.log.damaged_files() > 0) else { return Ok(false) };
+        end.advance(&switch.fetched)?;
+        let mut passed = self.log.tip().facts.lost.iter().filter(|it| cursor.time < it.1 && it.1 <= switch.sealed);
+        Ok(passed.any(|it| !end.tip.facts.lost.contains(it))
+            || self.has_lost_its_own(now, switch.shared, (&end.tip, switch.sealed), false)?)
     }
 
     /// The batches, and the place in this line that they follow, if that is not before the cursor.

@@ -302,12 +302,15 @@ impl DepotTruth {
         Ok(())
     }
 
-    /// The log times that are the first after one at which a log says that it went on from another disk's.
+    /// The log times that are the first after one at which a log says that it went on from another disk's, or at which it says so.
     fn after_resets(&self) -> impl Iterator<Item = Time> {
         self.events
             .written
             .lines()
-            .filter_map(|it| if let Err(Record::Reset { at, .. }) = it.record { Some(at + 1) } else { None })
+            .filter_map(
+                |it| if let Err(Record::Reset { at, .. }) = it.record { Some([at + 1, it.logged_at]) } else { None },
+            )
+            .flatten()
     }
 
     /// No covered time can be listed. So a reading that was destroyed at one which another disk has covered is listed at the next.
