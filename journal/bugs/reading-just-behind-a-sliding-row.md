@@ -12,4 +12,4 @@
 
 **Tests.** `a_reading_that_no_row_can_show_raises_an_alarm` and `the_usual_end_of_a_rows_only_window_is_too_late_only_if_it_proves_a_breach_that_was_missed`.
 
-**Cost.** A reading in those last 5 s may raise both alarms. Where `over` equals `every`, a reading under 15 s late that only might have put a mean past its limit still raises nothing: the roots cannot tell its entry from the usual one.
+**Cost.** A reading in those last 5 s may raise both alarms. Where `over` equals `every`, a reading under 15 s late that only might have put a mean past its limit needed [another fix](reading-just-behind-a-sliding-mean.md).

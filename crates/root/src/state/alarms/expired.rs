@@ -2,16 +2,20 @@
 //!
 //! The judge reads only rows, so these are judged here, as they are applied. What others gave to their window is gone, so they
 //! raise a breach only if they prove it by themselves. If they might have been part of one, they raise [`Trouble::TooLate`].
+//!
+//! The usual end of a window can come just as that leaves a short sliding row, and looks the same. So the last row that had the window
+//! is worked out again, and only one that is past a limit, for which no alarm has stood, makes it too late.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use tiertrack_protocol::retention::kept_for;
 use tiertrack_protocol::timing::GRACE;
-use tiertrack_query::{Alarm, Cell, Fold, Key, Millis, Query, QueryId, Span, Time};
+use tiertrack_query::{Alarm, Cell, Estimate, Fold, Key, Millis, Query, QueryId, Span, Time};
 
 use super::{Breach, RowName, Side, Trouble, Verdicts};
 use crate::State;
+use crate::state::rows::merge_parts;
 
 /// What enters a row this soon before it slides out may fall between two rounds of the judge.
 const JUDGED_WITHIN: Millis = 5000;
@@ -23,6 +27,13 @@ pub(in crate::state) struct Expired {
     breaches: BTreeMap<Cell, Breach>,
     /// From the first such window's start to the last one's end.
     unjudged: BTreeMap<QueryId, Range<Time>>,
+    /// Each query, row and window whose entries may be just the usual ones.
+    just_left: BTreeSet<(QueryId, usize, Time)>,
+}
+
+fn widen(unjudged: &mut BTreeMap<QueryId, Range<Time>>, query: QueryId, times: Range<Time>) {
+    let known = unjudged.entry(query).or_insert(times.clone());
+    *known = known.start.min(times.start)..known.end.max(times.end);
 }
 
 fn breached(query: &Query, alarm: Alarm, cell: Cell, side: Side) -> Option<Trouble> {
@@ -52,21 +63,42 @@ impl State {
             }
             _ => (None, false),
         };
-        let is_news = |&(side, _): &(Side, String)| {
-            let episode = breached(query, alarm, key.id, side).and_then(|it| self.alarms.latest.get(&it));
-            episode.is_none_or(|it| it.cleared_at.is_some_and(|at| at < times.start))
-        };
+        let is_news = |it: &(Side, String)| self.has_missed(breached(query, alarm, key.id, it.0), times.start);
         if may_have_shown && !passed.as_ref().is_some_and(is_news) {
+            found.just_left.insert((id, self.catalog.row_shape(id).row_of(key.id), times.start));
             return;
         }
         // A sliding row has no windows for an alarm to stand for.
         if !is_all || (passed.is_some() && query.over.is_some()) {
-            let known = found.unjudged.entry(id).or_insert(times.clone());
-            *known = known.start.min(times.start)..known.end.max(times.end);
+            widen(&mut found.unjudged, id, times.clone());
         }
         if let Some(passed) = passed.filter(|_| query.over.is_none()) {
             found.breaches.extend(self.breach(query, alarm, key.id, times, passed).map(|breach| (key.id, breach)));
         }
+    }
+
+    /// Whether this alarm has not stood at any time `since` then.
+    fn has_missed(&self, trouble: Option<Trouble>, since: Time) -> bool {
+        let episode = trouble.and_then(|it| self.alarms.latest.get(&it));
+        episode.is_none_or(|it| it.cleared_at.is_some_and(|at| at < since))
+    }
+
+    /// The window's times, if the sliding row that began with it is now past a limit, and nobody was told.
+    fn missed_breach(&self, (id, row, window): (QueryId, usize, Time)) -> Option<Range<Time>> {
+        let (query, shape) = (&self.catalog.queries[&id], self.catalog.row_shape(id));
+        let (alarm, every, over) = (query.alarm?, query.rule.every?, query.over?);
+        let panes = std::iter::successors(Some(window), |&it| Some(every.end_of(it)));
+        let panes = Vec::from_iter(panes.take((over / every.length()) as usize));
+        let spans = Vec::from_iter(shape.cells(row).map(|id| {
+            let fold = self.catalog.queries[&id.query].rule.fold;
+            let parts = panes.iter().map(|&window| self.row(Key { id, window: Some(window) }, fold));
+            parts.fold(None, |whole, part| merge_parts(fold, whole, part))
+        }));
+        let (Estimate { low, high, .. }, cell) =
+            (shape.read(row, &spans).estimate?, Cell { query: id, group: row as u32 });
+        let above = alarm.above.filter(|&limit| low > limit).map(|_| Side::Above);
+        let side = above.or(alarm.below.filter(|&limit| high < limit).map(|_| Side::Below))?;
+        self.has_missed(breached(query, alarm, cell, side), window).then(|| window..every.end_of(window))
     }
 
     /// Also whether the entry may be just the usual end of a window, which a short sliding row showed while it was open.
@@ -98,8 +130,11 @@ impl State {
         is_new.then(|| Breach { trouble, reason, windows: std::iter::once(times).collect() })
     }
 
-    pub(in crate::state) fn raise_expired(&mut self, Expired { breaches, unjudged }: Expired) {
+    pub(in crate::state) fn raise_expired(&mut self, Expired { breaches, mut unjudged, just_left }: Expired) {
         let Some(time) = self.ticked_at else { return };
+        for row in just_left {
+            self.missed_breach(row).into_iter().for_each(|times| widen(&mut unjudged, row.0, times));
+        }
         let with_possible = |breach: Breach| {
             let Trouble::Breached(row) = &breach.trouble else { unreachable!("only certain breaches are found") };
             let trouble = Trouble::PossiblyBreached(RowName { limit: None, ..row.clone() });

@@ -108,7 +108,8 @@ fn the_usual_end_of_a_rows_only_window_is_too_late_only_if_it_proves_a_breach_th
 }
 
 #[test]
-#[should_panic(expected = "it raised nothing")]
-fn known_issue_a_reading_just_behind_a_sliding_mean_of_one_window_raises_nothing() {
-    assert!(has_alarm(&after_reading("avg(value)", ("10s", Some("10s")), 2000)), "it raised nothing");
+fn a_reading_that_puts_a_rows_only_window_past_its_limit_just_after_its_end_raises_an_alarm() {
+    for selected in SELECTED {
+        assert!(has_alarm(&after_reading(selected, ("10s", Some("10s")), 2000)), "{selected} raised nothing");
+    }
 }
