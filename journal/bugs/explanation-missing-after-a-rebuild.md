@@ -8,5 +8,6 @@
 
 **Still open.** A spell in doubt must page, so the first report is right. Holding it for two hours of log would delay true pages. Keeping spells in the totals needs a new format of those.
 What is left to try is to tell of the explanation once the log has come.
+Seeds 3000997 and 3001504 fail alike, each just after a clone has been rebuilt from saved totals that are later than the excursion's start.
 
 **Test.** The plan of that seed.

@@ -230,3 +230,10 @@ fn a_past_defrost_is_explained_in_whatever_order_its_readings_come() {
         assert_eq!((world.count_excursions(|it| it.is_explained), at_depot, pages(&world)), (1, vec![true], false));
     }
 }
+
+#[test]
+#[should_panic(expected = "an explained excursion has paged")]
+fn known_issue_a_defrost_pages_if_its_units_clock_is_slow_by_more_than_the_grace() {
+    let firsts = DEFROST.play_as(fridge(), &[], |began_at, second| DEFROST.readings(began_at - HOUR, second));
+    assert_eq!(firsts, [None; 2], "an explained excursion has paged");
+}

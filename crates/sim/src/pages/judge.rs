@@ -72,6 +72,12 @@ impl Judge {
         })
     }
 
+    /// The times at which a hold can end.
+    fn turns<'a>(&'a self, state: &'a State) -> impl Iterator<Item = Time> {
+        let ends = self.in_force(state).map(|(window, ended_at)| ended_at.unwrap_or(window.to));
+        ends.chain(self.versions.values().copied())
+    }
+
     /// The start of the last stretch of an excursion that is neither explained nor held.
     fn last_free(
         &self,
@@ -81,10 +87,9 @@ impl Judge {
         roster: &Roster,
     ) -> Option<Time> {
         let first = extent.start.max(extent.explained_until.unwrap_or(Time::MIN));
-        let ends = self.in_force(state).map(|(window, ended_at)| ended_at.unwrap_or(window.to));
-        let turns = ends.chain(self.versions.values().copied());
         let is_held = |time| self.is_held(id, time, state, roster);
-        let freed = turns.filter(|&time| first < time && time < extent.end.unwrap_or(now) && is_held(time - 1));
+        let freed =
+            self.turns(state).filter(|&time| first < time && time < extent.end.unwrap_or(now) && is_held(time - 1));
         freed.chain([first]).filter(|&time| !is_held(time)).max()
     }
 
@@ -111,7 +116,9 @@ impl Judge {
             // A reading may be dated ahead, so only the end of a hold is a time by the roots' clock.
             let from = if extent.start < free && is_held(free - 1) { free } else { Time::MIN };
             let could_page = |time| {
-                let is_over = extent.end.is_some_and(|end| end <= time && !is_held(end - 1));
+                // Once the hold that it ended in is over, no later maintenance holds its page.
+                let since = |end| self.turns(state).filter(move |turn| (end..=time).contains(turn)).chain([end - 1]);
+                let is_over = extent.end.is_some_and(|end| end <= time && !since(end).all(is_held));
                 from.max(extent.explained_until.unwrap_or(from)) <= time && (is_over || !is_held(time))
             };
             let (pages, notes) = (self.pages.get(&text), Vec::from_iter(it.notes().map(|note| note.at)));

@@ -17,13 +17,16 @@ impl Excursion {
 
     /// A note from while it was shown as explained, or as over, does not count.
     pub fn is_acknowledged(&self) -> bool {
-        self.notes_count_at().chain(self.alerts.repeated_at).any(|at| Some(at) >= self.alerts.renewed_at)
+        self.notes_count_at()
+            .map(|[seen_at, _]| seen_at)
+            .chain(self.alerts.repeated_at)
+            .any(|at| Some(at) >= self.alerts.renewed_at)
     }
 
-    /// The time that each of its notes is judged by, if it can count at all.
-    pub(super) fn notes_count_at(&self) -> impl Iterator<Item = Time> {
+    /// The time that each of its notes is judged by, if it can count at all, and the time at which it was made.
+    pub(super) fn notes_count_at(&self) -> impl Iterator<Item = [Time; 2]> {
         let judged = |at| self.notes_seen_at.iter().find(|it| it.0 == at).map_or(Some(at), |it| it.1);
-        self.notes().filter_map(move |note| judged(note.at))
+        self.notes().filter_map(move |note| Some([judged(note.at)?, note.at]))
     }
 
     fn insert_note(&mut self, place: usize, note: Arc<Acknowledgement>, counts_at: Option<Time>) {

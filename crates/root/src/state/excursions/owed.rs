@@ -54,13 +54,17 @@ impl OwedPage {
 
 impl Excursion {
     /// A note from the future was dated by a wrong clock, and may have been written at any time.
-    fn note_times(&self, repeated_at: Option<Time>, now: Time) -> impl Iterator<Item = Time> {
-        self.notes_count_at().chain(repeated_at).filter(move |&at| at <= now + CLOCK_TOLERANCE)
+    fn note_times(&self, repeated_at: Option<Time>, now: Time) -> impl Iterator<Item = [Time; 2]> {
+        self.notes_count_at().chain(repeated_at.map(|at| [at; 2])).filter(move |&[at, _]| at <= now + CLOCK_TOLERANCE)
     }
 
     /// Call when it is no longer explained, excused or over.
     pub(super) fn renew(&mut self, now: Time) {
-        let after = self.note_times(self.alerts.repeated_at, now).chain(self.alerts.renewed_at).map(|at| at + 1);
+        let after = self
+            .note_times(self.alerts.repeated_at, now)
+            .map(|[at, _]| at)
+            .chain(self.alerts.renewed_at)
+            .map(|at| at + 1);
         (self.alerts.renewed_at, self.is_explained) = (Some(after.fold(now, Time::max)), false);
         self.alerts.is_excused = false;
     }
@@ -79,7 +83,9 @@ impl Excursion {
         let is_held_at = |time| held.get(&time).is_some_and(|span| self.end.is_none_or(|end| span.start < end));
         // A note that is sent again may only be a late retry, so it stops no page but one that has been sent.
         let repeated_at = self.alerts.repeated_at.filter(|_| notice.has_paged(noticed_at));
-        let is_taken = self.note_times(repeated_at, now).any(|at| at >= free_from && !is_held_at(at));
+        let is_taken = self
+            .note_times(repeated_at, now)
+            .any(|[seen_at, made_at]| seen_at >= free_from && !is_held_at(seen_at) && !is_held_at(made_at));
         let is_paid = notice.has_paged(noticed_at) || is_taken && self.end > Some(stretch.end);
         Some(OwedPage {
             noticed_at,
@@ -125,7 +131,9 @@ impl Pages {
         relabels: &mut HashMap<DepotId, Relabels>,
         now: Time,
     ) -> RangeSet<Time> {
-        let (from, mut sensor, mut held) = (it.start(id).min(it.listed_at).min(now), None, RangeSet::new());
+        // If its readings are dated ahead, a note from its depot may be older than both its start and its listing.
+        let from = it.notes_count_at().flatten().fold(it.start(id).min(it.listed_at).min(now), Time::min);
+        let (mut sensor, mut held) = (None, RangeSet::new());
         for window in self.record.maintenance().iter().filter(|window| from < window.to) {
             held.extend(sensor.get_or_insert_with(|| self.whereabouts(id, relabels, from)).held_by(window));
         }

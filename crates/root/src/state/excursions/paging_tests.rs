@@ -471,3 +471,35 @@ fn a_late_reading_widens_an_excursion_though_its_rule_was_reworded_as_well_as_gi
         assert_eq!(Vec::from_iter(starts), [at(35)], "{edits:?}");
     }
 }
+
+#[test]
+fn a_note_that_is_made_in_a_maintenance_stops_no_page_though_its_author_saw_the_list_before_that() {
+    let sight = Sight { age: 4000, ..Sight::default() };
+    let story = Story { outage: 1..50, depot_notes: vec![32], sight, ..warm(10..40) }.under(30..60);
+    assert_eq!(story.pages(), [60]);
+}
+
+#[test]
+fn a_note_that_is_made_in_a_maintenance_stops_no_page_for_readings_that_are_dated_after_that() {
+    let mut state = founded();
+    change(&mut state, 10, window(10..40));
+    report(&mut state, 0, 70, &[event(30, Stage::Found { start: at(50), end: RunEnd::At(at(60)) })]);
+    state.excursions.amend(ExcursionId { start: at(50), depot: 0, sensor: 0, rule: 0 }).listed_at = at(70);
+    let note = Arc::new(depot_note(50, 35).acknowledgement);
+    state.excursions.insert_note(ExcursionId { start: at(50), depot: 0, sensor: 0, rule: 0 }, note, Some(at(35)));
+    assert_eq!(Vec::from_iter(state.pages().owed(at(70)).map(|it| it.2.is_taken)), [false]);
+}
+
+#[test]
+#[should_panic(expected = "it is another alert")]
+fn known_issue_restored_roots_page_again_if_a_column_has_been_added() {
+    let mut wider = fleet("spare");
+    wider.sensor_labels.push("make".into());
+    wider.sensors[0].labels.push("acme".into());
+    let (mut first, mut restored, events) = (founded(), founded(), [event(15, Stage::Confirmed(at(10)))]);
+    report(&mut first, 0, 15, &events);
+    [&mut first, &mut restored].into_iter().for_each(|it| change(it, 20, Change::ApplyFleet(wider.clone().into())));
+    report(&mut restored, 0, 30, &events);
+    let [first, again] = [first, restored].map(|it| it.excursions.notices().next().unwrap().1.labels.clone());
+    assert_eq!(first, again, "it is another alert");
+}
