@@ -330,9 +330,11 @@ impl Session {
                 _ => None,
             }
         };
-        let is_due = |event: &ExcursionEvent| {
-            is_in_time(event) && !ended.get(&event.rule).is_some_and(|&terms| old.is_past_end_of(terms))
+        let is_past_end = |event: &ExcursionEvent| {
+            ended.get(&event.rule).is_some_and(|&terms| old.is_past_end_of(terms))
+                && !self.numbering.is_belated(facts, event)
         };
+        let is_due = |event: &ExcursionEvent| is_in_time(event) && !is_past_end(event);
         for events in [&mut found, &mut own] {
             for event in std::mem::take(events).into_iter().filter_map(up_to_retirement) {
                 if is_due(&event) && !self.evaluator.is_refuted(log, layout, &event)? {
@@ -348,7 +350,7 @@ impl Session {
         found.append(&mut own);
         let mut explained =
             explain(log, (layout, &self.numbering.relabels), (old.time, self.evaluator.time()), &found)?;
-        explained.retain(|event| !ended.get(&event.rule).is_some_and(|&terms| old.is_past_end_of(terms)));
+        explained.retain(|event| !is_past_end(event));
         Ok(found.into_iter().chain(explained).filter_map(at_root).collect())
     }
 

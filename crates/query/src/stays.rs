@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, DepotId, FleetDiff, Layout, SensorNo, Time, Version};
+use crate::{Catalog, DepotId, FleetDiff, Layout, RuleTerms, Sensor, SensorNo, Time, Version};
 
 /// By the first number of each stay that a move began or ended. A stay has all its name's numbers from that one until the next stay's.
 pub type Stays = BTreeMap<SensorNo, Stay>;
@@ -30,6 +30,14 @@ pub struct Departure {
     pub now_at: (DepotId, String),
     /// The version by which this depot had been retired too. Readers of the archive do not wait for its release then.
     pub closed: Option<Version>,
+}
+
+impl RuleTerms {
+    /// Whether a move had begun the stay with this `first` number when the rule ended. Its readings may then have been on their way.
+    pub fn ended_after_arrival(self, first: SensorNo, stays: &Stays, sensors: &[Sensor]) -> bool {
+        stays.get(&first).is_some_and(|stay| stay.came.is_some())
+            && sensors.get(usize::from(first)).is_some_and(|sensor| Some(sensor.added) < self.ended)
+    }
 }
 
 impl Layout {

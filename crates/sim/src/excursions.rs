@@ -4,6 +4,7 @@
 //! looks back from a cursor and keeps only the end of each run. A stay whose readings have not all come in order is held to the
 //! terms of [`disorder`].
 
+mod belated;
 mod disorder;
 mod rule;
 mod runs;
@@ -282,6 +283,12 @@ impl Excursions {
             }
             let twins =
                 Vec::from_iter((0..listed.len()).map(|no| self.twins(no, &listed, &scene.roster.depots[depot])));
+            for (id, it) in
+                record.newest_first(None, false).filter(|(id, it)| id.depot as usize == depot && it.is_belated)
+            {
+                listed[id.rule as usize].remove(&(id.sensor.into(), id.start));
+                self.rulings[id.rule as usize].judge_belated(id, it.extent(id), scene)?;
+            }
             let rules = Vec::from_iter(self.rulings.iter().map(|it| (it.name.clone(), it.rule.condition.clone())));
             for (((ruling, listed), twins), id) in self.rulings.iter_mut().zip(listed).zip(&twins).zip(0..) {
                 ruling.trails.resize_with(depots.max(ruling.trails.len()), Trail::default);

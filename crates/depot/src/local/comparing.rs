@@ -31,6 +31,8 @@ pub(super) struct Comparing {
     doubted_at: Time,
     /// The first number of each stay that is in doubt besides.
     doubted: BTreeSet<SensorNo>,
+    /// The log time of the last event that only the roots can judge. A list that does not cover it is of no use.
+    awaited: Time,
     /// How far the roots' last list reached. There is no use in asking again until more has been reported.
     compared_to: Time,
     /// The log time that the roots must cover, for their list to be of use, and when to ask for that.
@@ -55,6 +57,13 @@ struct Round {
 impl Comparing {
     pub fn doubt_all(&mut self, time: Time) {
         (self.doubts_all, self.doubted_at, self.due, self.round, self.streak) = (true, time, None, None, (0, None));
+        self.awaited = self.awaited.min(time);
+    }
+
+    /// Call for an event at this log time that only the roots can judge, with the first number of its sensor's stay.
+    pub fn await_event(&mut self, stay: SensorNo, at: Time) {
+        self.doubted.insert(stay);
+        (self.awaited, self.due, self.round) = (self.awaited.max(at), None, None);
     }
 
     /// Call before the list is followed up to `time`.
@@ -87,6 +96,7 @@ impl Comparing {
     ) -> Option<(RootsList, BTreeSet<SensorNo>)> {
         let answer = depot.heard_list.take();
         let reported = depot.session.as_ref().filter(|it| it.is_current()).map(|it| it.cursor);
+        let reported = reported.filter(|it| it.time >= self.awaited);
         let has_doubts = |time| self.doubts_all || !self.doubted.is_empty() && time > self.compared_to;
         let Some(reported) = reported.filter(|&cursor| has_doubts(cursor.time) && depot.has_told_all_by(cursor)) else {
             (self.due, self.round) = (None, None);

@@ -212,6 +212,9 @@ impl LocalExcursions {
         let digest = readings_digest(&tip);
         let has_more = time < to || follower.has_newcomers();
         for event in events {
+            if depot.numbering.is_belated(&depot.log.tip().facts, &event) {
+                self.comparing.await_event(depot.numbering.relabels.stay(&event.sensor)[0], event.at);
+            }
             let is_of_new_rule = !progress.rules.contains(&event.rule);
             if Arc::make_mut(&mut progress.record).take((&self.name, depot), event, is_of_new_rule) {
                 self.comparing.note_event(depot.numbering.relabels.stay(&event.sensor)[0], event);

@@ -4,6 +4,7 @@
 //! new one counts what is dated later at once, and anything earlier only when every earlier stay is released and is known to lack it.
 
 mod answering;
+mod belated;
 mod errands;
 mod leaving;
 mod twins;

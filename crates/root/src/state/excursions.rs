@@ -7,6 +7,7 @@
 mod acknowledgements;
 #[cfg(test)]
 mod any_order_tests;
+mod belated;
 mod comparing;
 mod cuts;
 mod depot_notes;
@@ -113,6 +114,9 @@ pub struct Excursion {
     pages_as: Option<RuleId>,
     /// Once its rule has left the catalog, unless that let its run go through the whole stay.
     reach: Option<Reach>,
+    /// A move had held up its readings until after the end of its rule.
+    #[serde(default)]
+    pub is_belated: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -344,6 +348,7 @@ impl State {
             self.review_repeats((depot, &relabels), ended_repeats);
             self.cut_as_of_report(report, events);
         }
+        self.take_belated(report, events);
         self.suspend_again(depot, resumed);
         events.iter().for_each(|event| self.note_number(report, event));
         self.note_retirements_shown(depot, before);
@@ -384,8 +389,11 @@ impl State {
         // A layout that has an ended rule has its version, once it has been revised.
         let may_have =
             |id, terms: RuleTerms| terms.version() == version || terms.version() <= index.outline(id).version;
+        let holds_up = |&id: &DepotId| !self.is_as_release_0_4 && !has_left(id) && self.holds_up_moved_readings(id);
+        let holding_up = BTreeSet::from_iter((0..depots.len() as DepotId).filter(holds_up));
         let owes = |id: DepotId, terms| {
-            !depots[id as usize].reported.cursor.is_past_end_of(terms) && (has_left(id) || may_have(id, terms))
+            holding_up.contains(&id)
+                || !depots[id as usize].reported.cursor.is_past_end_of(terms) && (has_left(id) || may_have(id, terms))
         };
         self.excursions.note_conditions(&self.catalog);
         let before = self.catalog.rules.clone();

@@ -1,9 +1,11 @@
 //! Runs of a sensor that moves while a depot is cut off, or that brings its memory with it.
 
 use super::after;
-use super::fixtures::{COLD, WARM, excursion_starts, hushed, now, put_rule};
-use super::loans::{OLD, at_rest, move_truck, plan, send};
+use super::fixtures::{COLD, WARM, delete_rule, excursion_starts, hushed, now, put_rule};
+use super::loans::{NEW, OLD, at_rest, move_truck, plan, send};
 use crate::action::Action;
+use crate::clock::DAY;
+use crate::plan::Plan;
 use crate::world::World;
 
 fn network(has_period: bool) -> World {
@@ -102,4 +104,63 @@ fn a_replay_of_release_0_4_lists_no_run_for_the_first_of_two_edits_in_an_outage(
         world.control.state.excursions().newest_first(None, false).count()
     });
     assert_eq!(listed, [3, 2]);
+}
+
+/// At the old depot its readings are passed on, and at the new they are pending. The longer run takes two parcels.
+#[test]
+fn a_run_that_a_move_holds_up_is_listed_once_though_its_rule_has_ended_since() {
+    let edits: [&[Option<i64>]; 4] = [&[Some(600_000)], &[None], &[Some(600_000), None], &[Some(6000)]];
+    for (depot, seconds) in [(0, 8), (0, 50), (1, 8), (1, 50)] {
+        for (edits, reads_on) in edits.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let mut world = hushed(Plan { has_staff: true, ..plan() });
+            put_rule(&mut world, 5000);
+            world.run_for(10_000).unwrap();
+            after(&mut world, Action::cut(OLD, None), 70_000);
+            move_truck(&mut world, (0, 1), 4000);
+            let start = now(&world) - if depot == 0 { 0 } else { 65_000 };
+            for second in 0..=seconds {
+                send(&mut world, depot, &[(start + 1000 * second, if second < seconds { WARM } else { COLD })]);
+                world.run_for(1000).unwrap();
+            }
+            for &edit in edits {
+                match edit {
+                    Some(held_for) => put_rule(&mut world, held_for),
+                    None => delete_rule(&mut world),
+                }
+                world.run_for(10_000).unwrap();
+            }
+            let newest = (now(&world), COLD);
+            reads_on.then(|| send(&mut world, 1, &[newest]));
+            after(&mut world, Action::Mend { node: OLD }, 60_000);
+            at_rest(&mut world);
+            let record = world.control.state.excursions();
+            let listed = Vec::from_iter(record.newest_first(None, false).map(|(id, it)| (it.start(id), it.end)));
+            // Behind a newer reading they are late, and a second parcel of those never shortens what the first has listed.
+            let ends = [Some(start + 1000 * seconds), (reads_on && seconds > 8).then_some(newest.0)];
+            let is_right = ends.into_iter().flatten().any(|end| listed == [(start, Some(end))]);
+            assert!(is_right, "{listed:?} from {start}: {depot}, {seconds}, {edits:?}, {reads_on}");
+            assert_eq!(record.notices().count(), 1);
+        }
+    }
+}
+
+#[test]
+fn a_moved_sensor_sounds_its_siren_though_a_fast_clock_has_dated_its_move_tomorrow() {
+    let mut world = hushed(Plan { has_staff: true, true_clocks: false, ..plan() });
+    world.has_own_checker = true;
+    put_rule(&mut world, 5000);
+    after(&mut world, Action::cut(OLD, None), 0);
+    after(&mut world, Action::Reboot { depot: 0, error: DAY }, 15_000);
+    let door = tiertrack_query::Reading { sensor: 1, time: now(&world) + DAY, value: COLD };
+    world.send(0, &[door]).unwrap();
+    after(&mut world, Action::SetClock { node: OLD, error: 0 }, 0);
+    after(&mut world, Action::Mend { node: OLD }, 40_000);
+    move_truck(&mut world, (0, 1), 10_000);
+    after(&mut world, Action::cut(NEW, None), 0);
+    for (value, open) in [(WARM, 0), (WARM, 1), (COLD, 0)] {
+        let reading = (now(&world), value);
+        assert_eq!(send(&mut world, 1, &[reading]).pending, 1);
+        world.run_for(6000).unwrap();
+        assert_eq!(world.sites[1].listing().unwrap().excursions().filter(|it| it.extent.end.is_none()).count(), open);
+    }
 }

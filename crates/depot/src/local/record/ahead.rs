@@ -1,7 +1,8 @@
-//! Runs among the readings that wait for a depot's clock.
+//! Runs among the readings that wait for a depot's clock, or for the depot that their sensor came from.
 //!
-//! A depot that boots with a slow clock and no uplink keeps true readings as pending, since they seem to be from the future. Its siren
-//! must not wait for them to count. So a run that they show is listed meanwhile, under the id that it will then have.
+//! A depot that boots with a slow clock and no uplink keeps true readings as pending, since they seem to be from the future. So does one that
+//! has been given a sensor, up to `moved_at`, which a fast clock at the old depot can put days ahead. Its siren must not wait for them to count.
+//! So a run that they show is listed meanwhile, under the id that it will then have.
 
 use tiertrack_protocol::Now;
 use tiertrack_protocol::timing::READING_AHEAD;
@@ -45,7 +46,8 @@ impl<L: Log> Depot<L> {
         let counted = self.numbering.relabels.newest(sensor, &self.log.tip().last).map(|it| it.logged);
         let may_be_true = counted.map_or(0, |it| it.time + 1)
             ..=self.clock.doubtful(now).end.saturating_add(READING_AHEAD.as_millis());
-        let pending = self.pending.within(sensor, may_be_true).rev().filter(|it| it.was_ahead);
+        let came = self.latest_stay(self.name_of(sensor)).and_then(|stay| stay.came);
+        let pending = self.pending.within(sensor, may_be_true).rev().filter(|it| it.was_ahead || Some(it.time) <= came);
         let mut pending = pending.map(|it| Logged { logged_at: it.kept_at, time: it.time, value: it.value }).peekable();
         let last = *pending.peek()?;
         let mut run = None::<(Logged, Extremes)>;
