@@ -83,8 +83,11 @@ impl State {
 
     pub(in crate::state) fn change_maintenance(&mut self, who: String, time: Time, change: Maintenance) -> Outcome {
         let windows = &mut *self.excursions.maintenance;
+        // A history that is merged may add one that had been ended by then.
+        let is_same =
+            |it: &MaintenanceWindow, id: &str| it.id == id || time < it.to && it.id == format!("{id}-{}", it.to);
         let what = match change {
-            Maintenance::Add(window) if windows.iter().any(|it| it.id == window.id) => return Outcome::Done,
+            Maintenance::Add(window) if windows.iter().any(|it| is_same(it, &window.id)) => return Outcome::Done,
             Maintenance::Add(window) => {
                 if windows.len() >= MOST_WINDOWS {
                     let Some(over) = windows.iter().position(|it| it.to <= time) else {

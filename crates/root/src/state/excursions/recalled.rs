@@ -39,7 +39,11 @@ impl State {
     ) {
         self.audit_note(titles, &given);
         let ids = excursions.into_iter().map(|(start, depot, sensor, rule)| ExcursionId { start, depot, sensor, rule });
-        let waiting = self.attach(vec![(ids.collect(), given)], State::add_note);
+        // Histories that have parted may have given these numbers to other sensors and rules.
+        let is_same = |&id: &ExcursionId| {
+            self.names_of(id).is_some_and(|(rule, sensor)| titles.contains(&format!("({rule} of {sensor})")))
+        };
+        let waiting = self.attach(vec![(ids.filter(is_same).collect(), given)], State::add_note);
         self.catch_up.audited_notes.extend(waiting);
     }
 
@@ -69,6 +73,13 @@ impl State {
         notes
     }
 
+    /// Those of its rule and its sensor.
+    fn names_of(&self, id: ExcursionId) -> Option<(&String, &String)> {
+        let rule = self.catalog.rules.get(id.rule).map(|it| &it.name);
+        let sensor = self.catalog.depots.get(id.depot as usize)?.sensors.get(usize::from(id.sensor))?;
+        Some((rule.or_else(|| Some(&self.excursions.rules.get(&id.rule)?.name))?, &sensor.name))
+    }
+
     /// The excursion with this id. Once its depot has told of all that it had when the note was made, any that has the start of that run will do.
     fn listed_again(&self, id: ExcursionId, noted_at: Time) -> Option<ExcursionId> {
         let (record, sensors) = (&self.excursions, &self.catalog.depots.get(id.depot as usize)?.sensors);
@@ -84,9 +95,7 @@ impl State {
         {
             return None;
         }
-        let own = self.catalog.rules.get(id.rule).map(|it| &it.name);
-        let rule = own.or_else(|| Some(&record.rules.get(&id.rule)?.name))?;
-        let sensor = &sensors.get(usize::from(id.sensor))?.name;
+        let (rule, sensor) = self.names_of(id)?;
         let numbers = (0..=SensorNo::MAX).zip(sensors).filter(|(_, it)| it.name == *sensor).map(|it| it.0);
         let rules = record.rules.iter().filter(|(_, it)| it.name == *rule).map(|it| *it.0);
         let namesakes = numbers.cartesian_product(rules).flat_map(|(no, rule)| record.of_track(id.depot, no, rule));

@@ -1,10 +1,11 @@
 //! Two sets of roots go on from one backup, and each is then shown the other's history.
 
+use tiertrack_protocol::maintenance::{Maintenance, MaintenanceWindow};
 use tiertrack_protocol::{Role, Token};
-use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub};
+use tiertrack_query::{Catalog, Extremes, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText};
 
 use super::*;
-use crate::{Change, Command};
+use crate::{Change, Command, ExcursionId};
 
 fn fleet(depots: &[&str]) -> Fleet {
     Fleet {
@@ -71,4 +72,40 @@ fn of_a_fork_whose_change_conflicts_only_what_stands_alone_is_taken() {
         assert!(merged.is_revoked(7) && merged.authorize(&[2; 32]).is_none());
         assert_eq!((merged.catalog.version, merged.shares(other.history().head())), (one.catalog.version, None));
     }
+}
+
+fn make(state: &mut State, time: i64, change: Change) {
+    state.apply(Command::Admin { who: "ann".into(), time, change });
+}
+
+#[test]
+fn a_note_from_past_a_conflict_is_on_no_excursion_of_another_rule_with_the_same_number() {
+    let sensors = vec![FleetSensor { name: "s".into(), depot: "d".into(), labels: Vec::new() }];
+    let backup = after(&founded(), 1, [Change::ApplyFleet(Fleet { sensors, ..fleet(&["d"]) }.into())]);
+    let id = ExcursionId { start: 5, depot: 0, sensor: 0, rule: 0 };
+    let listing = |branch, name: &str, when: &str| {
+        let text = RuleText { when: when.into(), held_for: "5s".into(), ..RuleText::default() };
+        let mut state = after(&backup, branch, [Change::PutRule { name: name.into(), text }]);
+        state.list_excursion(id, Extremes::of(9000));
+        state
+    };
+    let mut other = listing(2, "warm", "value > 8");
+    make(&mut other, 9, Change::Acknowledge { ids: vec![id], note: "seen".into(), seen_at: None });
+    for (name, notes) in [("warm", 1), ("thawed", 0)] {
+        let merged = shown(&listing(3, name, "value > 7"), &other, 16);
+        assert_eq!(merged.excursions.get(id).unwrap().notes().count(), notes, "{name}");
+    }
+}
+
+#[test]
+fn a_maintenance_that_was_asked_for_again_and_ended_stays_ended() {
+    let (labels, note) = (tiertrack_protocol::Selector([("depot".into(), "d".into())].into()), "seals".into());
+    let window = MaintenanceWindow { id: "m".into(), labels, from: 0, to: 99, note, by: String::new(), at: 0 };
+    let [mut one, other] = [2, 3].map(|id| {
+        let mut state = after(&founded(), id, []);
+        make(&mut state, 2, Change::Maintain(Maintenance::Add(window.clone().into())));
+        state
+    });
+    make(&mut one, 7, Change::Maintain(Maintenance::End("m".into())));
+    assert_eq!(Vec::from_iter(shown(&one, &other, 16).excursions.maintenance().iter().map(|it| it.to)), [7]);
 }
