@@ -83,10 +83,14 @@ impl<L: Log> Depot<L> {
         Ok(awaits)
     }
 
-    /// Forgets any search but that from this cursor.
+    /// Forgets any search but that from this cursor. One that is over also serves the steps that this log has reported since.
     pub(super) fn forget_other_sequel(&mut self, cursor: Option<Cursor>) {
-        let wanted = cursor.filter(|it| it.is_restored).map(|it| (self.restore_id(), it.time));
-        if let Some(fetch) = self.sequel.take_if(|search| Some(search.of) != wanted).and_then(|search| search.fetch) {
+        let (id, time) = (self.restore_id(), cursor.filter(|it| it.is_restored).map(|it| it.time));
+        let fits = matches!(self.standing, Standing::Fits);
+        let serves = |it: &Search| {
+            it.of.0 == id && (Some(it.of.1) == time || Some(it.of.1) < time && fits && it.fetch.is_none())
+        };
+        if let Some(fetch) = self.sequel.take_if(|search| !serves(search)).and_then(|search| search.fetch) {
             self.fetcher.cancel(fetch);
         }
     }

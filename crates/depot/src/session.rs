@@ -426,7 +426,7 @@ impl Session {
             hole,
             reset_at: self.resets.report(&tip.facts, time, time < to).or(old.reset_at),
             damaged_files: log.damaged_files(),
-            is_restored: false,
+            is_restored: old.is_restored && time < to && tip.mark != log.tip().mark,
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
             ..old
         };

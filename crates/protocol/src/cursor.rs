@@ -71,7 +71,7 @@ pub struct Cursor {
     /// The depot has released every stay that a fleet up to this version ended.
     #[serde(default)]
     pub released: Version,
-    /// The roots were restored to here, so more of its log may have counted. Only the root sets it, and the next cursor lacks it.
+    /// The roots have been restored, so more of its log may have counted. Only the root sets it, and it lasts until the depot has caught up.
     #[serde(default)]
     pub is_restored: bool,
 }

@@ -175,12 +175,13 @@ impl State {
 
     /// Call with the `age` of each cursor in a report. A depot is heard once it is covered, under every query, to one that it sealed after
     /// the restore.
-    pub(super) fn hear_after_restore(&mut self, depot: DepotId, age: Duration) {
+    pub(super) fn hear_after_restore(&mut self, depot: DepotId, age: Duration, has_moved: bool) {
         let Some(restored_at) = self.catch_up.restored_at else { return };
         // The age is only a bound, and a quiet depot makes no second report to better it.
         let slack = if self.is_quiet(depot) { AGE_ERROR } else { Duration::ZERO };
         let cursor = self.cursor(depot);
-        let is_past = age <= self.now - restored_at + slack && !cursor.is_restored && !cursor.reads_the_past();
+        let is_new = has_moved || !cursor.is_restored;
+        let is_past = age <= self.now - restored_at + slack && is_new && !cursor.reads_the_past();
         if is_past && self.catch_up.unheard.remove(&depot) {
             self.catch_up.resets.insert(depot, cursor.reset_at);
             self.catch_up.reached.insert(depot, Reached { covered_to: cursor.time, archived_to: Time::MIN });

@@ -108,7 +108,7 @@ impl State {
                 depot.ownership.cursor_moved(before, member.cursor, age <= STALE_AFTER, self.ticks);
             }
             if member.age < u16::MAX {
-                self.hear_after_restore(member.depot, age);
+                self.hear_after_restore(member.depot, age, has_moved);
             }
         }
         if report.members.iter().any(|member| !member.excursions.is_empty()) {

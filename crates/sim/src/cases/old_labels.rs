@@ -462,6 +462,38 @@ fn the_runs_of_a_deleted_rule_are_listed_again_after_a_restore_and_a_lost_disk()
     }
 }
 
+/// A step of a catch-up stops where a rule ends.
+#[test]
+fn readings_keep_their_labels_if_the_disk_is_lost_between_two_steps_of_a_catch_up() {
+    let mut between = 0;
+    for (millis, loss) in (0..9000).step_by(200).zip([WIPE, RESTORE].into_iter().cycle()) {
+        let by_kind = Question { group_by: [Column::Kind].into(), ..fixtures::count(DAY) };
+        let mut world = hushed(Plan { questions: [("q0".into(), by_kind)].into(), ..plan() });
+        put_rule(&mut world, 6000);
+        read(&mut world, 0, COLD, 10_000);
+        play(&mut world, &[(Action::BackupRoots, 5000), (BACKUP, 0)]);
+        read(&mut world, 0, COLD, 5000);
+        put_rule(&mut world, 5000);
+        world.run_for(10_000).unwrap();
+        let rest_from = EPOCH + world.now;
+        have_excursion(&mut world);
+        play(&mut world, &[(RELABEL, 20_000)]);
+        read(&mut world, 0, COLD, 10_000);
+        let before = shown(&mut world);
+
+        let slow = Action::Cut { node: Node::Depot(1), other: None, delay: Some(250), deaf: false, mute: false };
+        play(&mut world, &[(slow, 0), (Action::RestoreRoots, 0)]);
+        let restored_to = world.control.state.cursor(1).time;
+        world.run_for(millis).unwrap();
+        play(&mut world, &[(loss, 15_000)]);
+        between += usize::from((restored_to + 1..rest_from).contains(&world.control.state.cursor(1).time));
+        play(&mut world, &[(MEND, 0), (START, 60_000)]);
+        assert_eq!(shown(&mut world), before, "readings count under other labels after {millis} ms");
+        come_to_rest(&mut world).unwrap();
+    }
+    assert!(between >= 2, "only {between} disks were lost between the steps");
+}
+
 /// The readings between the two must take neither the first labels nor the last.
 #[test]
 fn readings_keep_their_labels_after_two_relabels_a_restore_and_a_lost_disk() {
