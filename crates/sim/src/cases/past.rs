@@ -5,7 +5,7 @@ use tiertrack_query::Time;
 use tiertrack_root::Selection;
 
 use super::fixtures::{count, hushed, plan, play, put_query, read};
-use super::{HOME, after};
+use super::{HOME, after, calm};
 use crate::action::Action;
 use crate::clock::EPOCH;
 use crate::forms::Forms;
@@ -77,4 +77,23 @@ fn a_past_window_that_is_in_a_hole_is_held_and_does_not_settle() {
     world.run_for(20_000).unwrap();
     let first = rows(&world, EPOCH).remove(0);
     assert!(first.window == Some(EPOCH) && first.held && !first.settled, "{first:?}");
+}
+
+#[test]
+#[should_panic(expected = "it is held though its hub is back")]
+fn known_issue_a_new_querys_past_does_without_a_hub_that_is_silent() {
+    let mut world = hushed(Plan { questions: [].into(), true_clocks: false, has_archive: false, ..calm(2, 2) });
+    after(&mut world, Action::cut(HOME, Some(Node::Hub(1))), 5000);
+    (0..3).for_each(|_| read(&mut world, 0, 1, 10_000));
+    let damage = Action::Damage { depot: 1, percent: 50, batches: 1 };
+    play(&mut world, &[(Action::Kill { node: HOME }, 0), (Action::Mend { node: HOME }, 0), (damage, 60_000)]);
+    let (forms, time) = (Forms { from: Some(EPOCH), ..Forms::NONE }, world.control.time(world.now));
+    put_query(&mut world, time, Question { forms, ..count(60_000) });
+    // The judges would demand a current row while the only copy is out of reach.
+    world.has_own_checker = true;
+    world.run_for(60_000).unwrap();
+    after(&mut world, Action::Start { node: HOME }, 60_000);
+    let first = rows(&world, EPOCH).remove(0);
+    assert!(!first.held, "it is held though its hub is back: {first:?}");
+    assert!(first.settled && first.value == Some(3.0), "{first:?}");
 }
