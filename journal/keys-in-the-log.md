@@ -35,7 +35,7 @@ When readings are offered to another line, their keys are logged again only befo
 ## The other side files
 
 They stay. Series must reach another depot, which a log does not. Changed values are worked out from an inherited log already. A broker's filters are needed before the log is back, and however old they are.
-Frames could be records, at about 30 bytes of uplink each. That was not built, so a frame's second hearing counts if it comes after a lost disk.
+Frames could be records, at about 30 bytes of uplink each. That was not built, so a frame's second hearing counts if it first comes after a lost disk. [Second hearings are records](bugs/resent-frame-counted-after-a-lost-disk.md).
 
 ## What is left
 

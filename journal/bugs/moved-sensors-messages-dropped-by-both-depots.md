@@ -14,7 +14,7 @@
 | Keep them only while the link is down | A dead link looks alive for seconds, and a change takes seconds to arrive over a live one |
 | **Always keep them in a file, until the depot would have heard** | Chosen |
 
-**Fix.** `daemon/depot/strangers.rs`. A reading whose sensor the depot lacks is synced before its message is acknowledged. When a fleet brings that sensor by a move, those that came since the request go to intake, ahead of any newer message.
+**Fix.** `daemon/depot/strangers/`. A reading whose sensor the depot lacks is synced before its message is acknowledged. When a fleet brings that sensor by a move, those that came since the request go to intake, ahead of any newer message.
 One without a time has its date saved with the packet id, so a repeat is a duplicate.
 
 **Cost.** One more sync for each group of messages that has an unused number in it, and two more if that has no time and is at QoS 1. Up to 64 MiB of disk. Hubs have no copy, as of anything that a cut-off depot takes.

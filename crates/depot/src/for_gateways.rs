@@ -10,11 +10,32 @@ use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{Found, Log, Time, Version};
 
-use crate::Depot;
+use crate::intake::Item;
+use crate::{Depot, IntakeError, Origin, Receipt};
 
 impl<L: Log> Depot<L> {
     pub fn can_ask_roots(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| session.has_reported)
+        self.session.as_ref().is_some_and(|session| session.has_reported || self.closes_on_kept())
+    }
+
+    /// Logs readings that were acknowledged before the depot heard of their sensors. Like the others in their messages, they are
+    /// from before any relabel that it has heard of since.
+    pub fn ingest_kept<'a>(
+        &mut self,
+        now: Now,
+        batch: impl IntoIterator<Item = Item<'a>>,
+    ) -> Result<Receipt, IntakeError> {
+        self.follow_cuts(now);
+        self.check_ready()?;
+        let first_number = |item: &Item| {
+            let last = self.numbering.all_of_name(item.as_ref().ok()?.sensor).last()?;
+            Some(self.numbering.relabels.stay(last)[0])
+        };
+        let items = Vec::from_iter(batch);
+        // One that has no number is rejected before that is looked at.
+        let numbers = Vec::from_iter(items.iter().map(|item| first_number(item).unwrap_or(0)));
+        let (draft, receipt) = self.judge_batch(now, Origin::Broker, (&items, &numbers), true)?;
+        self.log_draft(now, None, draft, receipt)
     }
 
     /// Sends the roots a message, and returns its id. Nobody repeats it.

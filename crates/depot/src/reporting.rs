@@ -30,6 +30,7 @@ impl<L: Log> Depot<L> {
         let is_too_soon = self.parents.is_out_of_touch(now.mono)
             || self.holes.holds_report()
             || self.awaits_revival(now.mono)
+            || self.closes_on_kept()
             || self.leans_on_earlier_boot(to)?;
         let sealing = if is_too_soon { Ok(()) } else { self.seal(to) };
         let session = self.session.as_mut().expect("it was there a moment ago");

@@ -13,7 +13,7 @@ use tiertrack_query::{Batch, Found, Gap, KeyedRequest, Log, Mark, Millis, Readin
 use crate::intake::Item;
 use crate::{Depot, IntakeError, Origin, Receipt};
 
-/// A disk knows the keys of so much of the log that it takes over. Time for which the depot had no disk is not counted.
+/// A disk fetches so much of the log that it takes over, for its keys. Time for which the depot had no disk is not counted.
 const KEPT_FOR: Millis = 86_400_000;
 /// For so long after a lost disk, a new key waits while hubs are asked for what that disk sent them last.
 const STRAYS_MATTER_FOR: Millis = 3_600_000;
@@ -21,6 +21,8 @@ const STRAYS_MATTER_FOR: Millis = 3_600_000;
 const SESSION_WITHIN: Millis = 60_000;
 /// Some tens of milliseconds of work.
 const RECORDS_AT_ONCE: usize = 200_000;
+/// Older log is searched backward by so much, and by twice as much after each stretch that is empty.
+const OLDER_AT_ONCE: Millis = 600_000;
 const KEYS_IN_A_BATCH: usize = 256;
 
 /// How much of a log has been searched for keys.
@@ -30,9 +32,22 @@ pub struct Searched {
     end: Option<(Mark, Time)>,
     /// What is left before that, each as `after < logged_at <= to`.
     left: Vec<(Time, Time)>,
+    /// The same, from before the day that the search began with. It is searched from the newest back, while there is room for its keys.
+    #[serde(default)]
+    older: Vec<(Time, Time)>,
 }
 
 impl Searched {
+    /// Takes out the newest part of the older log that is in no gap.
+    fn take_older(&mut self, gaps: &[Gap]) -> Option<(Time, Time)> {
+        let mut rest = Searched { left: std::mem::take(&mut self.older), ..Searched::default() };
+        let mut readable = Vec::from_iter(std::iter::from_fn(|| rest.take_readable(gaps)));
+        readable.sort_unstable();
+        let newest = readable.pop();
+        self.older = [rest.left, readable].concat();
+        newest
+    }
+
     /// Takes out the first part of what is left that is in no gap.
     fn take_readable(&mut self, gaps: &[Gap]) -> Option<(Time, Time)> {
         let past_gaps = |after: Time| gaps.iter().fold(after, |at, gap| if gap.holds(at + 1) { gap.to } else { at });
@@ -81,6 +96,16 @@ impl<L: Log> Depot<L> {
         self.log_draft(now, None, draft, receipt)
     }
 
+    /// Logs keys whose readings are in the log already, or follow.
+    pub fn log_requests(&mut self, now: Now, requests: &[KeyedRequest]) -> Result<(), IntakeError> {
+        for some in requests.chunks(KEYS_IN_A_BATCH) {
+            self.follow_cuts(now);
+            self.check_ready()?;
+            self.log_records(now, as_records(some))?;
+        }
+        Ok(())
+    }
+
     /// Call before these readings are offered at this log time.
     pub(super) fn log_requests_again(
         &mut self,
@@ -121,7 +146,9 @@ impl<L: Log> Depot<L> {
             }
             known => {
                 let time = known.filter(|it| it.0.count > 0).map_or(Time::MAX, |it| it.1);
-                next.left.push((self.keys_matter_after(time.min(end.1).min(self.clock.at(now))), end.1));
+                let after = self.keys_matter_after(time.min(end.1).min(self.clock.at(now)));
+                next.left.push((after, end.1));
+                next.older = vec![(-1, after)];
             }
         }
         let (mut found, mut records, gaps) = (Vec::new(), 0, self.log.gaps());
@@ -140,6 +167,30 @@ impl<L: Log> Depot<L> {
         }
         *searched = next;
         Ok((found, records < RECORDS_AT_ONCE))
+    }
+
+    pub fn has_older_requests(&self, searched: &Searched) -> bool {
+        searched.clone().take_older(&self.log.gaps()).is_some()
+    }
+
+    /// Returns the next keys from before those that [`Depot::search_requests`] began with.
+    pub fn search_older_requests(&self, searched: &mut Searched) -> io::Result<Vec<KeyedRequest>> {
+        let (mut next, mut found, gaps) = (searched.clone(), Vec::new(), self.log.gaps());
+        let (mut records, mut step) = (0, OLDER_AT_ONCE);
+        while records < RECORDS_AT_ONCE
+            && let Some((start, to)) = next.take_older(&gaps)
+        {
+            let (after, before) = (start.max(to.saturating_sub(step)), records);
+            next.older.extend((start < after).then_some((start, after)));
+            self.log.batches(after, to, &mut |_, batch| {
+                records += batch.len();
+                found.extend(requests_in(batch).cloned());
+                ControlFlow::Continue(())
+            })?;
+            step = if records == before { step.saturating_mul(2) } else { OLDER_AT_ONCE };
+        }
+        *searched = next;
+        Ok(found)
     }
 
     /// Whether a hub in reach may hold keys that the log lacks. They are then being fetched.
@@ -175,7 +226,7 @@ mod tests {
     #[test]
     fn what_is_in_a_gap_is_left_until_that_is_filled() {
         let gap = |after, to| Gap { after, to, newest: 0, end: Mark::default() };
-        let mut searched = Searched { end: None, left: vec![(10, 100)] };
+        let mut searched = Searched { left: vec![(10, 100)], ..Searched::default() };
         let mut read = |gaps: &[Gap]| Vec::from_iter(std::iter::from_fn(|| searched.take_readable(gaps)));
         assert_eq!(read(&[gap(-1, 20), gap(40, 50), gap(50, 60)]), [(20, 40), (60, 100)]);
         assert_eq!(read(&[gap(-1, 15), gap(40, 50)]), [(15, 20), (50, 60)]);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 
 use tiertrack_protocol::relay::Point;
-use tiertrack_query::{Log, Millis, Time, gap_in};
+use tiertrack_query::{Log, Millis, Time, Version, gap_in};
 
 use crate::Depot;
 
@@ -22,6 +22,7 @@ pub struct Twins {
     undated: HashMap<String, Undated>,
     /// See [`Depot::note_kept_logged`].
     kept_logged: Option<BTreeMap<String, Vec<Time>>>,
+    all_kept_logged: Option<Version>,
 }
 
 #[derive(Default)]
@@ -43,9 +44,19 @@ impl<L: Log> Depot<L> {
     }
 
     /// Call if readings are kept aside for sensors that may have been moved here: with nothing at the start, and then with the times of
-    /// each sensor's moves here whose kept readings have been logged.
-    pub fn note_kept_logged(&mut self, moves: BTreeMap<String, Vec<Time>>) {
-        self.twins.kept_logged = Some(moves);
+    /// each sensor's moves here whose kept readings have been logged. `all` is the version of the fleet, once none waits for an addition's time either.
+    pub fn note_kept_logged(&mut self, moves: BTreeMap<String, Vec<Time>>, all: Option<Version>) {
+        (self.twins.kept_logged, self.twins.all_kept_logged) = (Some(moves), all);
+    }
+
+    /// Whether its last sensor has gone, and readings may still be kept aside. It would be let go as soon as it had reported that.
+    pub(crate) fn closes_on_kept(&self) -> bool {
+        let layout = &self.numbering.layout;
+        self.twins.kept_logged.is_some()
+            && self.twins.all_kept_logged != Some(layout.fleet)
+            && layout.sensors.iter().all(|it| it.retired.is_some())
+            && layout.sensors.iter().any(|it| it.added > 0)
+            && self.check_ready().is_ok()
     }
 
     /// Whether twins of the sensor's readings may still be kept aside, where no search finds them.

@@ -350,8 +350,9 @@ impl Handle {
     }
 
     /// See [`Depot::note_kept_logged`].
-    pub async fn note_kept_logged(&self, vocabulary: Arc<Vocabulary>) {
-        self.call(move |task| task.depot.note_kept_logged(vocabulary.came.clone())).await;
+    pub async fn note_kept_logged(&self, vocabulary: Arc<Vocabulary>, is_all: bool) {
+        let fleet = is_all.then_some(vocabulary.fleet);
+        self.call(move |task| task.depot.note_kept_logged(vocabulary.came.clone(), fleet)).await;
     }
 
     /// See [`Depot::list_loss`].

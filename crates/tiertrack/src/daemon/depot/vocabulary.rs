@@ -17,6 +17,8 @@ pub struct Vocabulary {
     pub came: BTreeMap<String, Vec<Time>>,
     /// The versions of the fleet that have put one here other than by a move or a relabel, in order.
     pub added: BTreeMap<String, Vec<Version>>,
+    /// Each version of the fleet that has given one a number here, with the time of the move if that brought it.
+    pub numbered: BTreeMap<String, Vec<(Version, Option<Time>)>>,
     pub fleet: Version,
     /// The last version of the fleet that moved one away.
     pub last_move: Version,
@@ -36,9 +38,12 @@ impl Vocabulary {
             came.entry(name).or_default().push(time);
         }
         let (mut added, mut retired_in) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        let mut numbered = BTreeMap::<_, Vec<_>>::new();
         for (no, sensor) in (0..=SensorNo::MAX).zip(layout.sensors.iter()) {
+            let came = layout.stays.get(&no).and_then(|stay| stay.came);
+            numbered.entry(sensor.name.clone()).or_default().push((sensor.added, came));
             let was_here = retired_in.insert(&sensor.name, sensor.retired).flatten() == Some(sensor.added);
-            if sensor.added > 0 && !was_here && layout.stays.get(&no).is_none_or(|stay| stay.came.is_none()) {
+            if sensor.added > 0 && !was_here && came.is_none() {
                 added.entry(sensor.name.clone()).or_default().push(sensor.added);
             }
         }
@@ -50,6 +55,7 @@ impl Vocabulary {
             moved_at: moved_at.collect(),
             came,
             added,
+            numbered,
             fleet: layout.fleet,
             last_move: layout.departures().map(|it| it.version).max().unwrap_or(0),
             mappings,
@@ -63,6 +69,16 @@ impl Vocabulary {
     /// When it was last moved here, if it ever was.
     pub fn last_came(&self, name: &str) -> Option<Time> {
         self.came.get(name)?.last().copied()
+    }
+
+    /// The same, as of an earlier version of the fleet.
+    pub fn came_by(&self, name: &str, fleet: Version) -> Option<Time> {
+        self.numbered.get(name)?.iter().filter(|it| it.0 <= fleet).filter_map(|it| it.1).next_back()
+    }
+
+    /// Whether the last change of the fleet is the only one that has given it a number here.
+    pub fn has_just_come(&self, name: &str) -> bool {
+        self.numbered.get(name).is_some_and(|all| all[0].0 == self.fleet)
     }
 
     pub fn has_sensor_starting(&self, start: &str) -> bool {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 
 use super::{READINGS, logged, post};
-use crate::common::{Network, bare_client, until, write_fleet};
+use crate::common::{Network, bare_client, now, until, write_fleet};
 
 fn send(network: &Network, path: &str, key: &str, body: &str) -> (u16, String) {
     let headers = [("authorization", &*format!("Bearer {}", network.token)), ("idempotency-key", key)];
@@ -112,4 +112,30 @@ fn keyed_requests_from_many_senders_count_once_each_while_the_depot_is_killed() 
     });
     assert_eq!(logged(&network).len(), sent);
     network.await_source("d1", "has them covered", |source| source["readings"] == sent);
+}
+
+#[test]
+fn a_new_disk_knows_a_key_from_over_a_day_ago_once_it_has_that_log() {
+    const LATER: i64 = 25 * 3_600_000;
+    let mut network = Network::start();
+    let deliver =
+        |network: &Network, key, line| super::gateways_memory::deliver(network, "d1", "/write", Some(key), line);
+    let await_copy = |network: &Network, time| {
+        network.await_source("d1", "is copied", |source| source["copied_to"].as_i64() > Some(time));
+    };
+    assert_eq!(deliver(&network, "old", "t1 value=7"), 204);
+    await_copy(&network, now() + 250);
+    ["d1", "d2", "d3", "h1", "h2"].into_iter().for_each(|name| network.kill(name));
+    network.reboot_with_clock("r1", LATER);
+    until("the clock is accepted", || network.cli("r1", &["clock", "accept"]).status.success());
+    ["h1", "h2", "d1"].into_iter().for_each(|name| network.restart_with_clock(name, LATER));
+    await_copy(&network, now() + LATER);
+    assert_eq!(deliver(&network, "new", "door1 value=1"), 204);
+    await_copy(&network, now() + LATER + 250);
+    network.wipe("d1");
+    network.restart_with_clock("d1", LATER);
+    network.await_ready("d1");
+    until("it has its log", || logged(&network).len() == 2);
+    assert_eq!(deliver(&network, "old", "t1 value=7"), 204);
+    assert_eq!(logged(&network).len(), 2, "the repeat counts");
 }

@@ -3,6 +3,7 @@
 mod disk;
 mod gateways_memory;
 mod influx;
+mod kept_messages;
 mod keys;
 mod measurements;
 mod readings;

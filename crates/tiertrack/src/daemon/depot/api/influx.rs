@@ -13,6 +13,7 @@ use super::access::MaySend;
 use super::readings::Key;
 use super::{Api, body};
 use crate::daemon::depot::parse::{self, Precision};
+use crate::daemon::depot::strangers::Form;
 use crate::http::ApiError;
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -64,8 +65,10 @@ async fn log_lines(api: Api, precision: Precision, request: Request) -> Result<R
     })?;
     let has_key = batch.key.is_some();
     batch.is_divisible = batch.may_be_sent_again();
-    let (receipt, _) =
-        api.strangers.keep_from((&api.task, &read_with), batch, |batch| api.task.ingest(batch, account)).await?;
+    let (receipt, _) = api
+        .strangers
+        .keep_from((&api.task, &read_with), Form::Lines(precision), batch, |batch| api.task.ingest(batch, account))
+        .await?;
     if receipt.rest_from.is_some() {
         return Err(ApiError::unavailable("the batch spans too many windows to be logged at once; send it again"));
     }

@@ -10,6 +10,7 @@ use super::access::MaySend;
 use super::readings::{Key, Receipt, log_batch};
 use super::{Api, body};
 use crate::daemon::depot::parse;
+use crate::daemon::depot::strangers::Form;
 use crate::http::ApiError;
 
 /// Log the readings that a mapping finds in a message
@@ -41,12 +42,13 @@ pub async fn receive(
         let source = (&mapping, &Captures::default());
         let was_here = |name: &str, time: Option<Time>| Some(&time.unwrap_or(now)) <= vocabulary.moved_at.get(name);
         let is_meant = |name: &str, time| vocabulary.is_sensor(name) || was_here(name, time);
-        let batch = parse::mapped(source, body, now, &vocabulary, &is_meant)?;
+        let mut batch = parse::mapped(source, body, now, &vocabulary, &is_meant)?;
         // A device goes on sending a field that has been retired, so that is an error only if it has no other reading.
-        if batch.iter().len() > 0 || vocabulary.retired.is_empty() {
-            return Ok(batch);
+        if batch.iter().len() == 0 && !vocabulary.retired.is_empty() {
+            batch = parse::mapped(source, body, now, &vocabulary, &|name, _| vocabulary.is_or_was_sensor(name))?;
         }
-        parse::mapped(source, body, now, &vocabulary, &|name, _| vocabulary.is_or_was_sensor(name))
+        batch.parts = vec![batch.take_part(body)];
+        Ok(batch)
     };
     let (batch, account) = body::read_batch(&api, request, parse).await?;
     // The kept ones are older, and so have been without times for longer.
@@ -54,5 +56,7 @@ pub async fn receive(
     api.task
         .note_undated(batch.as_strangers().map(|it| (it.sensor.clone(), it.is_undated().then_some(now))).collect())
         .await;
-    api.strangers.keep_from((&api.task, &read_with), batch, |batch| log_batch(&api, batch, account)).await
+    api.strangers
+        .keep_from((&api.task, &read_with), Form::Webhook(name), batch, |batch| log_batch(&api, batch, account))
+        .await
 }

@@ -40,7 +40,9 @@ fn names_of(places: &[(usize, u32, u32)]) -> u32 {
 impl Dates {
     pub fn of(as_sent: &Batch, dated: &Batch, arrival: Time) -> Dates {
         let places = places(dated, dated.is_mapped);
-        let first = places.first().filter(|_| places.iter().all(|it| !dated.is_undated(it.0)));
+        // What is kept of it for another fleet is dated by the same time.
+        let first =
+            places.first().filter(|_| !dated.may_keep_undated && places.iter().all(|it| !dated.is_undated(it.0)));
         let time = first.map_or(arrival, |it| as_sent.time_of(it.0));
         let (mut runs, mut last_of) = (Vec::<DatedRun>::new(), HashMap::<u32, usize>::new());
         for &(index, name, place) in &places {

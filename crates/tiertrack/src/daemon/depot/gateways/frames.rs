@@ -1,19 +1,20 @@
 //! Makes a LoRaWAN frame count once, though its network server delivers it twice, each time under the time at which it was heard.
 //!
 //! The repeat is given the first one's time, so the log takes it for a duplicate. What each was given goes on disk before it is logged, since
-//! either may be sent again much later.
+//! either may be sent again much later. A repeat's time is also logged as a request's is, so that it outlasts the disk.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use tiertrack_depot::Incoming;
 use tiertrack_query::{Millis, Time};
 
 use super::side_file::SideFile;
-use crate::daemon::depot::parse::Batch;
+use crate::daemon::depot::parse::{Batch, RequestKey};
 
 /// Readings, of all sensors together. That is a week of a hundred sensors that report every ten minutes.
 const MOST_KEPT: usize = 100_000;
@@ -37,6 +38,13 @@ pub struct Frames {
     unsaved: usize,
 }
 
+/// What a hearing's time is logged under.
+pub fn key_of(Incoming { sensor, time, value }: Incoming, frame: u64) -> RequestKey {
+    // No header has a line break, so this is no request's.
+    let hash = digest(&SHA256, format!("{sensor}\n{frame} {value} {time}").as_bytes());
+    RequestKey { key: u128::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 is long enough")), body: 0 }
+}
+
 impl Frames {
     pub fn open(data: &Path) -> Frames {
         let mut saved = Vec::new();
@@ -47,14 +55,20 @@ impl Frames {
         frames
     }
 
-    /// Only a reading that `is_valid` is remembered.
-    pub fn date(&mut self, batch: &mut Batch, is_valid: impl Fn(Incoming) -> bool) -> io::Result<()> {
-        let mut repeats = Vec::new();
-        for (index, Incoming { sensor, time, value }, frame) in batch.framed().filter(|it| is_valid(it.1)) {
-            let hearing = (sensor.into(), frame, value, time);
-            let known = self.dates.get(&hearing).copied();
-            let first = known.or_else(|| self.first_of(&hearing));
+    /// Only a reading that `is_valid` is remembered. `recalled` has times by their keys. Returns the keys and times that are to be logged.
+    pub fn date(
+        &mut self,
+        batch: &mut Batch,
+        recalled: &HashMap<u128, Time>,
+        is_valid: impl Fn(Incoming) -> bool,
+    ) -> io::Result<Vec<(RequestKey, Time)>> {
+        let (mut repeats, mut unlogged) = (Vec::new(), Vec::new());
+        for (index, reading @ Incoming { sensor, time, value }, frame) in batch.framed().filter(|it| is_valid(it.1)) {
+            let (hearing, key) = ((sensor.into(), frame, value, time), key_of(reading, frame));
+            let (known, logged) = (self.dates.get(&hearing).copied(), recalled.get(&key.key).copied());
+            let first = known.or(logged).or_else(|| self.first_of(&hearing));
             repeats.extend(first.map(|time| (index, time)));
+            unlogged.extend(first.filter(|&first| first != time && logged.is_none()).map(|first| (key, first)));
             if known.is_none() {
                 self.keep(Dated(hearing, first.unwrap_or(time)));
                 self.unsaved += 1;
@@ -66,7 +80,7 @@ impl Frames {
             self.file.compact(self.kept.iter());
         }
         repeats.into_iter().for_each(|(index, time)| batch.fix_date(index, time));
-        Ok(())
+        Ok(unlogged)
     }
 
     fn first_of(&self, (sensor, frame, value, time): &Hearing) -> Option<Time> {

@@ -127,9 +127,12 @@ impl Keys {
         }
     }
 
-    /// Searches on through the log. Returns whether it now has every key there.
+    /// Searches on through the log. Returns whether it now has every key there, but for [older ones](Keys::lacks_older).
     pub fn follow(&mut self, depot: &Depot<DiskLog>, now: Now) -> io::Result<bool> {
-        let (found, is_done) = depot.search_requests(now, &mut self.searched)?;
+        let (mut found, is_done) = depot.search_requests(now, &mut self.searched)?;
+        if is_done && self.lacks_older(depot) {
+            found.extend(depot.search_older_requests(&mut self.searched)?);
+        }
         found.into_iter().for_each(|record| self.add(record, depot.date(now)));
         if now.mono >= self.save_at && is_done || self.unsaved.len() >= MOST_UNSAVED {
             self.save_at = now.mono + SAVE_EVERY;
@@ -139,6 +142,13 @@ impl Keys {
             }
         }
         Ok(is_done)
+    }
+
+    /// Whether it has room for keys from before the day that it began with, and the disk has log that may hold some.
+    pub fn lacks_older(&self, depot: &Depot<DiskLog>) -> bool {
+        self.older.offsets.is_empty()
+            && self.newer.offsets.len() + self.unsaved.len() < KEYS_IN_A_FILE
+            && depot.has_older_requests(&self.searched)
     }
 
     fn add(&mut self, KeyedRequest { key, body, names, time, part, runs }: KeyedRequest, now: Time) {

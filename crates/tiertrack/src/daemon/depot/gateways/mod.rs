@@ -63,7 +63,7 @@ pub struct Gateways {
 
 impl Gateways {
     pub fn open(data: &Path, depot: &mut Depot<DiskLog>, now: Now) -> Gateways {
-        depot.note_kept_logged(Default::default());
+        depot.note_kept_logged(Default::default(), None);
         Gateways {
             keys: Keys::open(data, depot.log().last_time().unwrap_or(0)),
             changes: Changes::open(data),
@@ -96,7 +96,9 @@ impl Gateways {
         Ok(match self.keys.find(key.key)? {
             Some((body, dates)) if body == key.body => KeyUse::Repeat(dates),
             Some(_) => KeyUse::OtherBody,
-            None if !has_all || may_be_redated && depot.awaits_requests(now) => KeyUse::Unknown,
+            None if !has_all || may_be_redated && (depot.awaits_requests(now) || self.keys.lacks_older(depot)) => {
+                KeyUse::Unknown
+            }
             None => KeyUse::First,
         })
     }
@@ -124,6 +126,28 @@ impl Gateways {
         Ok(())
     }
 
+    /// By their keys, the times that the log has for second hearings of frames, where those may have been taken beside other files.
+    fn recall_hearings(
+        &mut self,
+        depot: &mut Depot<DiskLog>,
+        now: Now,
+        batch: &Batch,
+    ) -> Result<HashMap<u128, Time>, IntakeError> {
+        let (mut times, inherited_to) = (HashMap::new(), self.sharing.inherited_to());
+        for (_, reading, frame) in
+            batch.framed().filter(|it| Some(it.1.time.saturating_sub(READING_AHEAD.as_millis())) <= inherited_to)
+        {
+            let key = frames::key_of(reading, frame);
+            match self.look_up(depot, now, Some(key), false)? {
+                KeyUse::Repeat(dates) => _ = times.insert(key.key, dates.time),
+                KeyUse::Unknown => return Err(IntakeError::Fetching),
+                _ if depot.awaits_requests(now) => return Err(IntakeError::Fetching),
+                KeyUse::First | KeyUse::OtherBody => {}
+            }
+        }
+        Ok(times)
+    }
+
     pub fn ingest(
         &mut self,
         depot: &mut Depot<DiskLog>,
@@ -144,8 +168,11 @@ impl Gateways {
             KeyUse::Repeat(dates) => Some(dates),
             KeyUse::First => None,
         };
+        let recalled = self.recall_hearings(depot, now, &batch)?;
         let sorting = self.holders.sort(&mut batch, vocabulary, |reading| depot.admits(reading))?;
-        self.frames.date(&mut batch, |reading| depot.has_had(reading.sensor))?;
+        let repeats = self.frames.date(&mut batch, &recalled, |reading| depot.has_had(reading.sensor))?;
+        let as_records = |(key, time)| keys::records_of(key, &Dates { time, ..Dates::default() });
+        depot.log_requests(now, &Vec::from_iter(repeats.into_iter().flat_map(as_records)))?;
         let is_repeat = before.is_some();
         let dates = match before {
             Some(dates) => {
@@ -196,6 +223,7 @@ fn ingest_all_but(
     let origin = batch.brought_by.unwrap_or(Origin::Gateway);
     let mut ingest = |items: &mut dyn Iterator<Item = _>| match request {
         Some(request) => depot.ingest_request(now, request, items, batch.is_divisible),
+        None if batch.was_kept => depot.ingest_kept(now, items),
         None => depot.ingest_from(now, origin, items, batch.is_divisible),
     };
     if refused.is_empty() {

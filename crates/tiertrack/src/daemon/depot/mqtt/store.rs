@@ -16,8 +16,8 @@ use super::former::Former;
 use super::redeliveries::{Name, Redeliveries};
 use super::subscriptions::ALL_TOPICS;
 use super::{DeadLetters, MAX_GROUP, Message, RETRY, Unusable};
-use crate::daemon::depot::parse::{self, BadBody, Batch};
-use crate::daemon::depot::strangers::{Stranger, Strangers};
+use crate::daemon::depot::parse::{self, BadBody, Batch, Published};
+use crate::daemon::depot::strangers::{self, Form, Strangers};
 use crate::daemon::depot::task::Handle;
 use crate::daemon::depot::vocabulary::Vocabulary;
 
@@ -63,7 +63,7 @@ impl Store {
         let task = self.task.clone();
         // For each item of the batch, the message that it came in.
         let (mut batch, mut sources) = (Batch::default(), Vec::new());
-        let (vocabulary, mut malformed, mut strangers) = (self.vocabulary().await, Vec::new(), BTreeMap::new());
+        let (vocabulary, mut malformed, mut kept) = (self.vocabulary().await, Vec::new(), BTreeMap::new());
         self.strangers.admit(&task).await;
         for (source, (message, trouble)) in messages.iter_mut().enumerate() {
             let excerpt = || format!("{}: {}", parse::excerpt(&message.topic), parse::excerpt(&message.payload));
@@ -84,11 +84,16 @@ impl Store {
                 Ok(items) if sources.len() + items.iter().len() > MAX_BATCH => {
                     malformed.push((trouble.insert(BadBody::TooMany.to_string()).clone(), excerpt()));
                 }
-                Ok(items) => {
+                Ok(mut items) => {
                     batch.append(&items)?;
                     batch.attribute(excerpt);
                     sources.resize(batch.iter().len(), source);
-                    strangers.insert(source, items.strangers);
+                    let published = self.published(message);
+                    let form = Form::Published(published.topic.to_string(), published.filters().cloned().collect());
+                    let id = (message.pkid != 0)
+                        .then(|| u64::from(message.pkid) << 32 | u64::from(crc32fast::hash(&message.payload)));
+                    let parts = vec![items.take_part(&message.payload)];
+                    kept.insert(source, strangers::Message { time: None, id, form, fleet: vocabulary.fleet, parts });
                 }
                 Err(why) => malformed.push((trouble.insert(why).clone(), excerpt())),
             }
@@ -108,15 +113,19 @@ impl Store {
                 task.note_malformed(trouble.insert(why.to_owned()).clone(), parse::excerpt(&message.topic)).await;
             }
         }
-        let batch = self.date_for_good(batch, &mut strangers, &sources, &messages).await?;
-        let all = Vec::from_iter(strangers.into_values().flatten().chain(batch.as_strangers()));
+        let batch = self.date_for_good(batch, &mut kept, &sources, &messages).await?;
+        let all =
+            Vec::from_iter(kept.values().flat_map(|it| it.parts[0].strangers.clone()).chain(batch.as_strangers()));
         let moved_at = vocabulary.moved_at.values().max();
         self.has_old_readings |= all.iter().any(|it| Some(&it.time) <= moved_at);
         self.former.note_datings(&all);
         self.vocabulary().await;
-        // Its publisher is not told of a rejection, so one that is rejected for its sensor is kept too.
-        let unknown = all.into_iter().filter(|it| !vocabulary.is_sensor(&it.sensor));
-        self.strangers.keep(&task, &vocabulary, unknown.collect()).await;
+        for ((index, _), it) in batch.readings_from(0).zip(batch.as_strangers()) {
+            if let Some(message) = kept.get_mut(&sources[index]).filter(|_| !vocabulary.is_sensor(&it.sensor)) {
+                message.parts[0].add_rejected(it);
+            }
+        }
+        self.strangers.keep(&task, &vocabulary, kept.into_values().collect()).await;
         if !sources.is_empty() || !batch.extras.is_empty() {
             for (index, reason) in log(&task, batch).await? {
                 messages[sources[index]].1.get_or_insert(reason);
@@ -139,7 +148,7 @@ impl Store {
         match vocabulary.mappings.route(&topic) {
             _ if self.own_topic.as_deref() == Some(&topic) => true,
             Route::Mapped(..) => false,
-            Route::Ignored(_) => self.left_to_own_json(message, vocabulary).is_none(),
+            Route::Ignored(_) => self.published(message).left_to_own_json(vocabulary).is_none(),
             Route::Unmapped => {
                 let all = || joined(self.topics.iter().cloned().chain(vocabulary.mappings.filters()));
                 !brings_it(&self.topics) && (self.has_all_topics || brings_it(&all()))
@@ -147,51 +156,14 @@ impl Store {
         }
     }
 
-    /// Reads a message with the mapping for its topic, or else as a depot's own JSON.
+    fn published<'a>(&'a self, message: &'a Publish) -> Published<'a> {
+        let topic = String::from_utf8_lossy(&message.topic);
+        Published { topic, payload: &message.payload, is_retained: message.retain, own_filters: &self.topics }
+    }
+
     fn read(&self, message: &Publish, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
-        let topic = String::from_utf8_lossy(&message.topic);
-        match vocabulary.mappings.route(&topic) {
-            Route::Mapped(mapping, captures) => {
-                let now = self.task.date();
-                let is_meant = |name: &str, time: Option<_>| self.former.is_meant(name, time.unwrap_or(now));
-                let mut batch = parse::mapped((mapping, &captures), &message.payload, now, vocabulary, &is_meant)?;
-                batch.strangers.retain(|it| !(message.retain && it.is_undated()));
-                // A `*` takes `time` and `value` for fields that are not used.
-                if batch.iter().len() == 0 && !batch.extras.is_empty() {
-                    let own = self.own_json(message).unwrap_or_default();
-                    if own.iter().flatten().any(|reading| vocabulary.is_or_was_sensor(reading.sensor)) {
-                        return Ok(own);
-                    }
-                    batch.strangers.extend(own.as_strangers());
-                }
-                // A retained message may be years old, so it must not be dated now.
-                if message.retain && (0..batch.iter().len()).any(|index| batch.is_undated(index)) {
-                    let mut passed_over = Batch::default();
-                    passed_over.note_extra(&format!("topic {topic} (retained, with no time)"));
-                    return Ok(passed_over);
-                }
-                Ok(batch)
-            }
-            Route::Ignored(_) => Ok(self.left_to_own_json(message, vocabulary).unwrap_or_default()),
-            // An empty message clears a retained one.
-            Route::Unmapped if message.payload.is_empty() => Ok(Batch::default()),
-            Route::Unmapped => parse::json(&message.payload, topic.rsplit('/').next()),
-        }
-    }
-
-    /// A message that is ignored, as the depot's own JSON, if it is ignored only with the whole of one of the depot's own filters.
-    fn left_to_own_json(&self, message: &Publish, vocabulary: &Vocabulary) -> Option<Batch> {
-        let topic = String::from_utf8_lossy(&message.topic);
-        self.topics.iter().find(|it| includes(it, &topic) && !vocabulary.mappings.singles_out(&topic, it))?;
-        self.own_json(message)
-    }
-
-    /// The message as the depot's own JSON, if it is on one of the depot's own topics and has a reading.
-    fn own_json(&self, message: &Publish) -> Option<Batch> {
-        let topic = String::from_utf8_lossy(&message.topic);
-        self.topics.iter().find(|filter| includes(filter, &topic))?;
-        let batch = parse::json(&message.payload, topic.rsplit('/').next()).ok();
-        batch.filter(|batch| batch.iter().any(|item| item.is_ok()))
+        let now = self.task.date();
+        self.published(message).read(now, vocabulary, &|name, time| self.former.is_meant(name, time.unwrap_or(now)))
     }
 
     /// What a broker sends to nobody again: the messages at QoS 0. Those that came before them for the same sensors
@@ -217,7 +189,7 @@ impl Store {
     async fn date_for_good(
         &mut self,
         mut batch: Batch,
-        strangers: &mut BTreeMap<usize, Vec<Stranger>>,
+        kept: &mut BTreeMap<usize, strangers::Message>,
         sources: &[usize],
         messages: &[Message],
     ) -> anyhow::Result<Batch> {
@@ -228,9 +200,11 @@ impl Store {
         let stated = Vec::from_iter(batch.movable().map(|(_, reading)| reading.time));
         for (&source, readings) in &movable {
             let mut recall = self.redeliveries.recall(&messages[source].0);
-            readings
-                .iter()
-                .for_each(|&(index, name)| recall(name).into_iter().for_each(|it| batch.fix_date(index, it)));
+            let kept_at = recall(Name::of(""));
+            for &(index, name) in readings {
+                let time = recall(name).or(kept_at.filter(|_| batch.is_undated(index)));
+                time.into_iter().for_each(|time| batch.fix_date(index, time));
+            }
         }
         if !movable.is_empty() {
             batch = self.task.dated(batch).await?;
@@ -239,15 +213,23 @@ impl Store {
         }
         // A message that kept its own times is known by them, until a changed value follows it under the same ones.
         let mut has_moved = !batch.movable().map(|(_, reading)| reading.time).eq(stated);
-        for (source, strangers) in strangers {
+        for (source, kept) in kept {
             let message = &messages[*source].0;
             let readings = movable.get(source).into_iter().flatten();
             let mut times = Vec::from_iter(readings.map(|&(index, name)| (name, batch.time_of(index))));
-            let names = Vec::from_iter(strangers.iter().filter(|it| it.is_undated()).map(|it| Name::of(&it.sensor)));
-            let before = names.iter().copied().find_map(self.redeliveries.recall(message));
-            let given = self.strangers.date(strangers, self.task.date(), before);
-            times.extend(names.into_iter().filter_map(|name| Some((name, given?))));
-            has_moved |= given.is_some();
+            if !message.retain {
+                let undated = kept.parts[0].strangers.iter().filter(|it| it.is_undated());
+                let names = Vec::from_iter(undated.map(|it| Name::of(&it.sensor)));
+                // No sensor has the empty name. It stands for those that only another mapping would read.
+                let before = self.redeliveries.recall(message)(Name::of(""));
+                let given = self.strangers.date(kept, self.task.date(), before);
+                let is_unread = sources.binary_search(source).is_err() && kept.parts[0].strangers.is_empty();
+                has_moved |= !names.is_empty() || is_unread && kept.parts[0].is_worth_keeping();
+                times.extend(names.into_iter().map(|name| (name, given)));
+                if (!times.is_empty() || is_unread) && kept.parts[0].is_worth_keeping() {
+                    times.push((Name::of(""), given));
+                }
+            }
             if !times.is_empty() {
                 self.redeliveries.note(message, times);
             }

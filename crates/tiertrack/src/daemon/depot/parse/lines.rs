@@ -18,7 +18,7 @@ use tiertrack_query::{MAX_NAME, Time};
 
 use super::series::{Origin, Origins, Series, SeriesKey};
 use super::{BadBody, Batch, Dating, Flaw, Precision, decimal, excerpt};
-use crate::daemon::depot::strangers::Stranger;
+use crate::daemon::depot::strangers::{Part, Stranger};
 use crate::daemon::depot::vocabulary::Vocabulary;
 
 /// The field that holds a line's reading, where it has several.
@@ -27,6 +27,8 @@ pub(super) const VALUE: &str = "value";
 const MAX_LINE: usize = 64 << 10;
 /// Each has a copy of its series, so they can take far more room than the body. This is about 50,000.
 const MOST_STRANGERS_BYTES: usize = 8 << 20;
+/// For the lines in which something is passed over, and as much again for those that may turn out to be unused.
+const MOST_PARTS_BYTES: usize = 8 << 20;
 
 /// A line with no timestamp has the time `now` until [`Batch::date`] gives it one of its own.
 pub fn line_protocol(body: &[u8], precision: Precision, now: Time, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
@@ -40,6 +42,7 @@ pub fn line_protocol(body: &[u8], precision: Precision, now: Time, vocabulary: &
         time: Ok(now),
         dating: Dating::OnArrival,
         strangers_bytes: 0,
+        parts_bytes: [0; 2],
     };
     let mut take = |line: &[u8], parsed: Parsed| writer.take(line, parsed);
     let body = unmarked(body);
@@ -126,12 +129,21 @@ pub(super) struct Writer<'a> {
     time: Result<Time, Flaw>,
     dating: Dating,
     strangers_bytes: usize,
+    parts_bytes: [usize; 2],
 }
 
 impl Writer<'_> {
     fn take(&mut self, text: &[u8], parsed: Parsed) -> Result<(), BadBody> {
         match parsed {
-            Some(Ok(line)) => self.read(&line)?,
+            Some(Ok(line)) => {
+                let (first, passed_over) = (self.batch.items.len(), self.batch.passed_over);
+                let is_tagged = self.read(&line)?;
+                let has_rest = self.batch.passed_over > passed_over;
+                let is_rejected = matches!(self.batch.items[first..], [Err(Flaw::Fields)]);
+                if (is_tagged || has_rest) && !is_rejected {
+                    self.keep_line(text, first, has_rest);
+                }
+            }
             Some(Err(flaw)) => self.batch.push(Err(flaw))?,
             None => {}
         }
@@ -139,14 +151,30 @@ impl Writer<'_> {
         Ok(())
     }
 
-    fn read(&mut self, line: &ParsedLine) -> Result<(), BadBody> {
+    fn keep_line(&mut self, text: &[u8], first: usize, has_rest: bool) {
+        let (strangers, bytes) =
+            (std::mem::take(&mut self.batch.strangers), &mut self.parts_bytes[usize::from(has_rest)]);
+        if *bytes < MOST_PARTS_BYTES {
+            let mut part = Part::new(text, (&self.batch, first), Vec::new(), has_rest);
+            *bytes += part.bytes();
+            part.strangers = strangers;
+            self.batch.parts.push(part);
+        } else if has_rest {
+            self.batch.lacks_strangers = true;
+        } else {
+            self.batch.lacks_parts_from.get_or_insert(first);
+        }
+    }
+
+    /// Returns whether a tag or a mapping named its sensors.
+    fn read(&mut self, line: &ParsedLine) -> Result<bool, BadBody> {
         (self.time, self.dating) = match line.timestamp.map(|stamp| (stamp, self.precision.better_for(stamp))) {
             None => (Ok(self.now), Dating::OnArrival),
             Some((stamp, None)) => (Ok(self.precision.to_millis(stamp)), Dating::Stated),
             Some((_, Some(unit))) => (Err(Flaw::Precision(unit)), Dating::Stated),
         };
         if self.read_by_tags(line)? {
-            return Ok(());
+            return Ok(true);
         }
         let vocabulary = self.vocabulary;
         let is_meant = |key: &str| key == VALUE || vocabulary.is_or_was_sensor(key);
@@ -163,7 +191,7 @@ impl Writer<'_> {
                 key => self.push(key, value(field), origin)?,
             }
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Adds a field of the line that is being read, which would be a reading if the depot had its sensor.

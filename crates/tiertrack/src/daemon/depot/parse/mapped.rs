@@ -5,7 +5,7 @@ use tiertrack_mapping::{Captures, Extracted, Mapping, Site};
 use tiertrack_query::Time;
 
 use super::{BadBody, Batch, Dating, Flaw, decimal, excerpt, origin_of};
-use crate::daemon::depot::strangers::Stranger;
+use crate::daemon::depot::strangers::{Part, Stranger};
 use crate::daemon::depot::vocabulary::Vocabulary;
 
 /// `is_sensor` says whether a field that need not be a sensor's is to be read, at that time or none.
@@ -49,7 +49,17 @@ fn dating(reading: &Extracted) -> Dating {
 impl Batch {
     /// Its own readings, in the form in which they can be kept.
     pub fn as_strangers(&self) -> impl Iterator<Item = Stranger> {
-        self.items.iter().flatten().map(|item| Stranger::new(self.incoming(item), item.dating).in_frame(item.frame))
+        self.items.iter().flatten().map(|item| {
+            let mut stranger = Stranger::new(self.incoming(item), item.dating).in_frame(item.frame);
+            stranger.line = item.origin.map(|no| self.origins[no as usize].line());
+            stranger
+        })
+    }
+
+    /// The one message that it was read from, with its strangers.
+    pub fn take_part(&mut self, message: &[u8]) -> Part {
+        let strangers = std::mem::take(&mut self.strangers);
+        Part::new(message, (self, 0), strangers, self.passed_over > 0)
     }
 
     /// Adds one that was kept. If it came without a time, it has been given one for good.

@@ -8,19 +8,21 @@ mod json;
 mod lines;
 mod mapped;
 mod precision;
+mod published;
 mod series;
 mod tagged;
 
 use std::collections::{BTreeSet, HashMap};
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 pub use decimal::Thousandths;
 pub use json::{json, json_with_optional_times};
 pub use lines::{line_protocol, origin_of};
 pub use mapped::mapped;
 pub use precision::Precision;
+pub use published::Published;
 pub use series::{Naming, Origin, Series, SeriesKey, line_of};
 use tiertrack_depot::{Incoming, Malformed};
 use tiertrack_log::MAX_BATCH;
@@ -28,7 +30,7 @@ use tiertrack_mapping::{BadReading, Unusable};
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{MAX_NAME, Time};
 
-use super::strangers::Stranger;
+use super::strangers::{Part, Stranger};
 
 /// A batch remembers the names of this many fields that are not sensors.
 const MOST_EXTRAS: usize = 64;
@@ -128,8 +130,20 @@ pub struct Batch {
     pub extras: BTreeSet<String>,
     /// Those of them that would be readings, if their sensors had been put here.
     pub strangers: Vec<Stranger>,
-    /// It had no room for all of those.
+    /// What it was read from, as far as another fleet may read more in that. A part takes over its strangers.
+    pub parts: Vec<Part>,
+    /// It had no room for all the parts that are worth keeping.
     pub lacks_strangers: bool,
+    /// The first item of a line that it had no room for, and that is worth keeping only if an item of it is unused.
+    pub lacks_parts_from: Option<usize>,
+    /// Tells whoever has handed it over which items were [removed](Batch::remove) as unused.
+    pub removed: Arc<OnceLock<Vec<usize>>>,
+    /// A stranger in it has no time.
+    pub may_keep_undated: bool,
+    /// Its readings were acknowledged before the depot heard of their sensors.
+    pub was_kept: bool,
+    /// How often something was passed over.
+    passed_over: usize,
     /// If it is too wide, the rest is left for its sender to offer again, and is not rejected.
     pub is_divisible: bool,
     /// Unless it is a gateway's.
@@ -146,6 +160,13 @@ pub struct Batch {
 impl Batch {
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Result<Incoming<'_>, Flaw>> {
         self.items.iter().map(|item| item.as_ref().map(|item| self.incoming(item)).map_err(|flaw| *flaw))
+    }
+
+    /// The readings from this index on, with their indexes.
+    pub fn readings_from(&self, first: usize) -> impl Iterator<Item = (usize, Incoming<'_>)> {
+        (first..)
+            .zip(&self.items[first..])
+            .filter_map(|(index, item)| Some((index, self.incoming(item.as_ref().ok()?))))
     }
 
     /// As the depot takes them.
@@ -183,7 +204,8 @@ impl Batch {
 
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
-        let strangers = self.strangers.iter().map(Stranger::bytes).sum::<usize>();
+        let strangers =
+            self.strangers.iter().map(Stranger::bytes).chain(self.parts.iter().map(Part::bytes)).sum::<usize>();
         self.names.len()
             + size_of_val(self.items.as_slice())
             + strangers
@@ -210,6 +232,7 @@ impl Batch {
 
     /// Drops the items at these indexes, which are in order and are all readings.
     pub fn remove(&mut self, indexes: &[usize]) {
+        self.removed.get_or_init(|| indexes.to_vec());
         let mut index = 0..;
         self.items.retain(|_| index.next().is_some_and(|index| indexes.binary_search(&index).is_err()));
     }
@@ -287,6 +310,7 @@ impl Batch {
     }
 
     pub fn note_extra(&mut self, name: &str) {
+        self.passed_over += 1;
         if self.extras.len() < MOST_EXTRAS && !self.extras.contains(name) {
             self.extras.insert(format!("{name:.200}"));
         }

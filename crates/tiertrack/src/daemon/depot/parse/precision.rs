@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tiertrack_mapping::unix_millis;
 use tiertrack_protocol::YEAR_2000;
 use tiertrack_query::Time;
@@ -11,7 +11,7 @@ use tiertrack_query::Time;
 const CENTURY: Range<Time> = YEAR_2000..4_102_444_800_000;
 
 /// As any version of InfluxDB spells it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Precision {
     #[serde(alias = "n", alias = "", alias = "nanosecond")]

@@ -1,12 +1,15 @@
 //! Keeps the readings of **strangers**: sensors that the depot does not have, as far as it knows.
 //!
 //! One may have been added or moved here while the depot was cut off, and no broker or gateway sends a message again that has been
-//! acknowledged. So they go on disk before that, and to intake when the depot hears of the change. They are forgotten once it has been in
+//! acknowledged. So their [messages](message) go on disk before that, and are read again for intake when the depot hears of the change. They are forgotten once it has been in
 //! touch with the roots for so long that it would have heard.
 //!
 //! Only those count that came after the change. A move's time is in the config, and the roots are asked for an addition's.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+mod message;
+mod spacing;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
@@ -22,6 +25,8 @@ use tiertrack_protocol::timing::{MOVE_NOTICE, READING_AHEAD};
 use tiertrack_query::{Time, Version};
 use tokio::sync::Mutex;
 
+pub use self::message::{Form, Message, Part};
+use self::spacing::Spacing;
 use super::gateways::KeyUse;
 use super::gateways::side_file::SideFile;
 use super::mqtt;
@@ -31,7 +36,7 @@ use super::vocabulary::Vocabulary;
 
 /// A change of fleet reaches a depot within seconds of its first report, unless its hub is throttled or the roots are being restored.
 const WOULD_HAVE_HEARD: Duration = Duration::from_secs(600);
-/// The newer of two files takes the older's place then, or at this size, which is about 400,000 readings.
+/// The newer of two files takes the older's place then, or at this size.
 const FILE_BYTES: u64 = 32 << 20;
 const NAMES: [&str; 2] = ["strangers.old", "strangers"];
 /// So many readings share a sync, and hold up a report by only a few milliseconds.
@@ -103,7 +108,7 @@ impl Stranger {
 #[derive(Serialize, Deserialize)]
 enum Record {
     /// With the time of their arrival.
-    Kept(Time, Vec<Stranger>),
+    Kept(Time, Vec<Message>),
     /// Intake has had those before this that belonged here, when these were the last moves that had brought their sensors.
     Admitted(BTreeMap<String, Option<Time>>),
     /// Some that arrived by this time have been given up early.
@@ -165,8 +170,8 @@ impl Files {
         self.older.length() + self.newer.length() == 0 && self.dropped_to.is_none()
     }
 
-    fn keep(&mut self, arrival: Time, strangers: Vec<Stranger>) -> io::Result<()> {
-        let mut records = vec![Record::Kept(arrival, strangers)];
+    fn keep(&mut self, arrival: Time, messages: Vec<Message>) -> io::Result<()> {
+        let mut records = vec![Record::Kept(arrival, messages)];
         if self.newer.length() >= FILE_BYTES {
             self.dropped_to = self.dropped_to.max(self.ends[0]);
             records.extend(self.dropped_to.map(Record::Dropped));
@@ -186,30 +191,47 @@ impl Files {
 
     /// Those that belong here, and that intake has not had.
     fn waiting(&self, vocabulary: &Vocabulary) -> io::Result<Waiting> {
-        // With its arrival, and the version that added its sensor unless a move brought that.
-        let mut kept = Vec::<(Stranger, Time, Option<Version>)>::new();
+        // With the version that added its sensor, unless a move brought that.
+        let mut kept = Vec::<(Stranger, Option<Version>)>::new();
+        let (mut additions, mut spacing) = (BTreeSet::new(), Spacing::default());
         for (name, _) in NAMES.into_iter().zip([&self.older, &self.newer]).filter(|(_, file)| file.length() > 0) {
             // To open it waits out a disk's errors, and every new message would wait too.
             io::copy(&mut std::fs::File::open(self.data.join(name))?, &mut io::sink())?;
             SideFile::open(self.data.join(name), |_, record| match record {
-                Record::Kept(at, all) => kept.extend(all.into_iter().filter_map(|it| {
-                    let added = if it.belongs_here(at, vocabulary) { None } else { Some(it.added_in(vocabulary)?) };
-                    Some((it, at, added))
-                })),
+                Record::Kept(at, messages) => {
+                    for message in messages {
+                        let first = kept.len();
+                        for it in
+                            message.newcomers(at, vocabulary).into_iter().filter(|it| !spacing.is_repeat(it, &message))
+                        {
+                            if it.belongs_here(at, vocabulary) {
+                                kept.push((it, None));
+                            } else if let Some(added) = it.added_in(vocabulary) {
+                                additions.insert(added);
+                                let came_by = it.time.max(at + CLOCKS_APART);
+                                kept.extend(
+                                    self.applied
+                                        .get(&added)
+                                        .filter(|&&time| time <= came_by)
+                                        .map(|_| (it, Some(added))),
+                                );
+                            }
+                        }
+                        kept[first..].iter_mut().for_each(|it| spacing.place(&mut it.0, &message));
+                    }
+                }
                 Record::Admitted(by) => {
-                    kept.retain(|(it, _, added)| {
+                    kept.retain(|(it, added)| {
                         added.is_some() || by.get(&it.sensor).is_none_or(|&came| came <= it.came)
                     });
                 }
-                Record::Added(done) => kept.retain(|it| it.2.is_none_or(|added| !done.contains(&added))),
+                Record::Added(done) => {
+                    kept.retain(|it| it.1.is_none_or(|added| !done.contains(&added)));
+                    additions.retain(|added| !done.contains(added));
+                }
                 Record::Dropped(_) => {}
             });
         }
-        let additions = kept.iter().filter_map(|it| it.2).collect();
-        kept.retain(|(it, arrival, added)| {
-            let came_by = it.time.max(arrival + CLOCKS_APART);
-            added.is_none_or(|added| self.applied.get(&added).is_some_and(|&applied| applied <= came_by))
-        });
         Ok(Waiting { strangers: kept.into_iter().map(|it| it.0).collect(), additions })
     }
 
@@ -237,61 +259,66 @@ impl Strangers {
         Strangers { files: Arc::new(Files::open(data).into()), last_date: Arc::default(), failures: Arc::default() }
     }
 
-    /// Gives those of one message that have no time the one that it had `before`, or else one that no other has had. Returns that.
-    /// A sensor's further ones follow a millisecond apart.
-    pub fn date(&self, strangers: &mut [Stranger], now: Time, before: Option<Time>) -> Option<Time> {
-        strangers.iter().find(|it| it.is_undated())?;
+    /// Gives a message the time that it had `before`, or else one that no other has had. Returns that.
+    pub fn date(&self, message: &mut Message, now: Time, before: Option<Time>) -> Time {
         let next = self.last_date.load(Relaxed) + 1;
         // One that a fast clock gave must not carry all that follow it into the future.
         let time = before.unwrap_or(if next > now + READING_AHEAD { now } else { now.max(next) });
-        let mut lasts = HashMap::<String, Time>::new();
-        for it in strangers.iter_mut().filter(|it| it.is_undated()) {
-            it.time = *lasts.entry(it.sensor.clone()).and_modify(|last| *last += 1).or_insert(time);
+        let strangers = message.parts.iter_mut().flat_map(|part| &mut part.strangers);
+        for it in strangers.filter(|it| it.is_undated()) {
+            it.time = time;
+            self.last_date.store(time, Relaxed);
         }
-        self.last_date.store(lasts.into_values().max().unwrap_or(time), Relaxed);
-        Some(time)
+        *message.time.insert(time)
     }
 
-    /// Has `log` log a request, and keeps its strangers. Those of a request with a key get the time that is logged under that.
+    /// Has `log` log a request, and keeps what may have strangers. Those of a request with a key get the time that is logged under that.
     pub async fn keep_from<T, E, F: Future<Output = Result<T, E>>>(
         &self,
         (task, read_with): (&Handle, &Vocabulary),
+        form: Form,
         mut batch: Batch,
         log: impl FnOnce(Batch) -> F,
     ) -> Result<T, E> {
-        let (mut strangers, key, lacks_some) = (std::mem::take(&mut batch.strangers), batch.key, batch.lacks_strangers);
-        self.date(&mut strangers, task.date(), None);
+        let Batch { key, lacks_strangers, lacks_parts_from, .. } = batch;
+        let (parts, removed) = (std::mem::take(&mut batch.parts), batch.removed.clone());
+        batch.may_keep_undated = parts.iter().flat_map(|part| &part.strangers).any(Stranger::is_undated);
+        let mut message = Message { time: None, id: key.map(|it| it.key as u64), form, fleet: read_with.fleet, parts };
+        self.date(&mut message, task.date(), None);
         self.admit(task).await;
         let reply = log(batch).await?;
-        if let Some(key) = key.filter(|_| strangers.iter().any(Stranger::is_undated)) {
+        let unused = removed.get().map_or(&[][..], Vec::as_slice);
+        message.parts.iter_mut().for_each(|part| part.leave_out(unused));
+        if let Some(key) = key.filter(|_| message.parts.iter().any(Part::is_worth_keeping)) {
             match task.look_up(key, false).await {
-                Ok(KeyUse::Repeat(dates)) => _ = self.date(&mut strangers, dates.time, Some(dates.time)),
+                Ok(KeyUse::Repeat(dates)) => _ = self.date(&mut message, dates.time, Some(dates.time)),
                 // Nothing was logged, and a repeat would be dated anew.
-                _ => strangers.retain(|it| !it.is_undated()),
+                _ => message.time = None,
             }
         }
-        if lacks_some {
+        if lacks_strangers || lacks_parts_from.is_some_and(|first| unused.last() >= Some(&first)) {
             self.files.lock().await.dropped_to = Some(task.date());
         }
-        self.keep(task, read_with, strangers).await;
+        self.keep(task, read_with, vec![message]).await;
         Ok(reply)
     }
 
     /// Returns once they are synced. A failure must not hold back the acknowledgement of the readings that came with them.
-    pub async fn keep(&self, task: &Handle, read_with: &Vocabulary, mut strangers: Vec<Stranger>) {
-        if strangers.is_empty() {
+    pub async fn keep(&self, task: &Handle, read_with: &Vocabulary, mut messages: Vec<Message>) {
+        messages.iter_mut().for_each(|it| it.parts.retain(Part::is_worth_keeping));
+        messages.retain(|it| !it.parts.is_empty());
+        if messages.is_empty() {
             return;
         }
-        strangers.iter_mut().for_each(|it| (it.came, it.fleet) = (read_with.last_came(&it.sensor), read_with.fleet));
+        for it in messages.iter_mut().flat_map(|it| &mut it.parts).flat_map(|part| &mut part.strangers) {
+            (it.came, it.fleet) = (read_with.last_came(&it.sensor), read_with.fleet);
+        }
         let (mut files, now) = (self.files.clone().lock_owned().await, task.date());
-        if strangers
-            .iter()
-            .any(|it| it.belongs_here(now, &files.searched_with) || it.added_in(&files.searched_with).is_some())
-        {
+        if files.searched_with.fleet != read_with.fleet {
             files.searched_with = Arc::default();
         }
         let keep = move || {
-            if let Err(error) = files.keep(now, strangers)
+            if let Err(error) = files.keep(now, messages)
                 && files.dropped_to.replace(now).is_none()
             {
                 tracing::warn!("cannot keep the readings of sensors that may have been moved here: {error}");
@@ -316,6 +343,9 @@ impl Strangers {
         let is_as_it_was =
             Arc::ptr_eq(&last, &vocabulary) || (&last.came, &last.added) == (&vocabulary.came, &vocabulary.added);
         if is_as_it_was && !has_heard {
+            if last.fleet != vocabulary.fleet {
+                task.note_kept_logged(vocabulary.clone(), files.awaited.is_empty()).await;
+            }
             files.searched_with = vocabulary;
             return Ok(());
         }
@@ -326,6 +356,7 @@ impl Strangers {
         task.note_undated(BTreeMap::from_iter(undated).into_iter().collect()).await;
         for some in waiting.chunks(AT_ONCE) {
             let mut batch = Batch::default();
+            batch.was_kept = true;
             some.iter().try_for_each(|it| batch.push_stranger(it, &vocabulary)).expect("a batch has room for so many");
             mqtt::log(task, batch).await?;
         }
@@ -346,7 +377,7 @@ impl Strangers {
         let (done, awaited): (BTreeSet<_>, _) = additions.into_iter().partition(|it| files.applied.contains_key(it));
         files.awaited = awaited;
         let by = BTreeMap::from_iter(waiting.iter().map(|it| (it.sensor.clone(), vocabulary.last_came(&it.sensor))));
-        task.note_kept_logged(vocabulary.clone()).await;
+        task.note_kept_logged(vocabulary.clone(), files.awaited.is_empty()).await;
         files.searched_with = vocabulary;
         if !by.is_empty() {
             // Without this record they are only offered again at the next start, as duplicates.
@@ -381,8 +412,10 @@ mod tests {
 
     const MINUTE: Time = 60_000;
 
-    fn van(time: Time, came: Option<Time>) -> Stranger {
-        Stranger { came, ..Stranger::new(Incoming { sensor: "van", time, value: 4 }, Dating::Stated) }
+    fn van(time: Time, came: Option<Time>) -> Message {
+        let van = Stranger { came, ..Stranger::new(Incoming { sensor: "van", time, value: 4 }, Dating::Stated) };
+        let parts = vec![Part::new(b"", (&Batch::default(), 0), vec![van], true)];
+        Message { time: None, id: None, form: Form::Webhook("gone".into()), fleet: 0, parts }
     }
 
     fn after_moves(came: &[Time], left: Option<Time>) -> Vocabulary {

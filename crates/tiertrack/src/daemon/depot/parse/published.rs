@@ -1,0 +1,69 @@
+//! A message from a broker: read with the mapping for its topic, or else as a depot's own JSON.
+
+use std::borrow::Cow;
+
+use tiertrack_mapping::{Route, includes};
+use tiertrack_query::Time;
+
+use super::{BadBody, Batch, json, mapped};
+use crate::daemon::depot::vocabulary::Vocabulary;
+
+pub struct Published<'a> {
+    pub topic: Cow<'a, str>,
+    pub payload: &'a [u8],
+    pub is_retained: bool,
+    pub own_filters: &'a [String],
+}
+
+impl Published<'_> {
+    pub fn read(
+        &self,
+        now: Time,
+        vocabulary: &Vocabulary,
+        is_meant: &dyn Fn(&str, Option<Time>) -> bool,
+    ) -> Result<Batch, BadBody> {
+        match vocabulary.mappings.route(&self.topic) {
+            Route::Mapped(mapping, captures) => {
+                let mut batch = mapped((mapping, &captures), self.payload, now, vocabulary, is_meant)?;
+                batch.strangers.retain(|it| !(self.is_retained && it.is_undated()));
+                // A `*` takes `time` and `value` for fields that are not used.
+                if batch.iter().len() == 0 && !batch.extras.is_empty() {
+                    let own = self.own_json().unwrap_or_default();
+                    if own.iter().flatten().any(|reading| vocabulary.is_or_was_sensor(reading.sensor)) {
+                        return Ok(own);
+                    }
+                    batch.strangers.extend(own.as_strangers());
+                }
+                // A retained message may be years old, so it must not be dated now.
+                if self.is_retained && (0..batch.iter().len()).any(|index| batch.is_undated(index)) {
+                    let mut passed_over = Batch::default();
+                    passed_over.note_extra(&format!("topic {} (retained, with no time)", self.topic));
+                    return Ok(passed_over);
+                }
+                Ok(batch)
+            }
+            Route::Ignored(_) => Ok(self.left_to_own_json(vocabulary).unwrap_or_default()),
+            // An empty message clears a retained one.
+            Route::Unmapped if self.payload.is_empty() => Ok(Batch::default()),
+            Route::Unmapped => json(self.payload, self.topic.rsplit('/').next()),
+        }
+    }
+
+    /// The depot's own filters that match its topic.
+    pub fn filters(&self) -> impl Iterator<Item = &String> {
+        self.own_filters.iter().filter(|filter| includes(filter, &self.topic))
+    }
+
+    /// A message that is ignored, as the depot's own JSON, if it is ignored only with the whole of one of the depot's own filters.
+    pub fn left_to_own_json(&self, vocabulary: &Vocabulary) -> Option<Batch> {
+        self.filters().find(|it| !vocabulary.mappings.singles_out(&self.topic, it))?;
+        self.own_json()
+    }
+
+    /// The message as the depot's own JSON, if it is on one of the depot's own topics and has a reading.
+    fn own_json(&self) -> Option<Batch> {
+        self.filters().next()?;
+        let batch = json(self.payload, self.topic.rsplit('/').next()).ok();
+        batch.filter(|batch| batch.iter().any(|item| item.is_ok()))
+    }
+}

@@ -1,0 +1,131 @@
+//! A message that is kept as it came, and read again once the fleet has brought a sensor. The same change may have brought its mapping.
+
+use std::collections::{HashMap, HashSet};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_mapping::{Captures, unmarked};
+use tiertrack_query::{Time, Version};
+
+use super::Stranger;
+use crate::daemon::depot::parse::{self, Batch, Precision, Published};
+use crate::daemon::depot::vocabulary::Vocabulary;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Form {
+    Lines(Precision),
+    Webhook(String),
+    /// Its topic, and the depot's own filters that match that.
+    Published(String, Vec<String>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Message {
+    /// For its readings that have none. Without it those are left out.
+    pub time: Option<Time>,
+    /// If it may be sent again, a hash that is then the same, as its time is.
+    pub id: Option<u64>,
+    pub form: Form,
+    /// The version of the fleet that it was read under.
+    pub fleet: Version,
+    pub parts: Vec<Part>,
+}
+
+/// One line of line protocol, or the whole of any other message.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Part {
+    text: String,
+    /// As they were read then. The mapping that did so may be gone by the time that they are wanted.
+    pub strangers: Vec<Stranger>,
+    /// The sensors and values that went to intake, which took them or told the sender.
+    judged: Vec<Judged>,
+    /// Whether anything in it was no reading.
+    #[serde(skip)]
+    has_rest: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Judged(String, i64, #[serde(skip)] usize);
+
+impl Part {
+    /// Its items are the batch's from `first` on.
+    pub fn new(text: &[u8], (batch, first): (&Batch, usize), strangers: Vec<Stranger>, has_rest: bool) -> Part {
+        let judged = batch.readings_from(first).map(|(index, it)| Judged(it.sensor.to_owned(), it.value, index));
+        let text = String::from_utf8_lossy(&unmarked(text)).into_owned();
+        Part { text, strangers, judged: judged.collect(), has_rest }
+    }
+
+    /// Call with the indexes, in order, of the items that turned out to be unused.
+    pub fn leave_out(&mut self, unused: &[usize]) {
+        let count = self.judged.len();
+        self.judged.retain(|it| unused.binary_search(&it.2).is_err());
+        self.has_rest |= self.judged.len() < count;
+    }
+
+    /// A publisher is not told of a rejection, so a reading that is rejected for its sensor is a stranger too.
+    pub fn add_rejected(&mut self, stranger: Stranger) {
+        self.judged.retain(|it| it.0 != stranger.sensor);
+        self.strangers.push(stranger);
+    }
+
+    pub fn is_worth_keeping(&self) -> bool {
+        self.has_rest || !self.strangers.is_empty()
+    }
+
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        let judged = self.judged.iter().map(|it| size_of::<Judged>() + it.0.len());
+        size_of::<Part>() + self.text.len() + self.strangers.iter().map(Stranger::bytes).chain(judged).sum::<usize>()
+    }
+}
+
+impl Message {
+    /// Its readings of the sensors that have been brought here since it came.
+    pub(super) fn newcomers(&self, arrival: Time, vocabulary: &Vocabulary) -> Vec<Stranger> {
+        let mut all = Vec::from_iter(self.parts.iter().flat_map(|part| self.read_again(part, arrival, vocabulary)));
+        all.retain(|it| self.time.is_some() || !it.is_undated());
+        all
+    }
+
+    fn read_again(&self, part: &Part, arrival: Time, vocabulary: &Vocabulary) -> Vec<Stranger> {
+        let batch = (vocabulary.fleet != self.fleet).then(|| self.parse(part.text.as_bytes(), arrival, vocabulary));
+        let Some(batch) = batch.flatten() else { return part.strangers.clone() };
+        let read = Vec::from_iter(batch.as_strangers());
+        let names = HashSet::<_>::from_iter(read.iter().map(|it| it.sensor.clone()));
+        let judged = HashSet::<_>::from_iter(part.judged.iter().map(|it| &it.0));
+        let foreseen = HashMap::<_, _>::from_iter(part.strangers.iter().rev().map(|it| (&it.sensor, it)));
+        // A value that has counted under a name that has since given way must not count under the new one too.
+        let is_retired = |name| vocabulary.retired.contains_key(name) && !vocabulary.moved_at.contains_key(name);
+        let gave_way = part.judged.iter().filter(|it| !names.contains(&it.0) || is_retired(&it.0));
+        let renamed = HashSet::<_>::from_iter(gave_way.map(|it| it.1));
+
+        let mut all = Vec::new();
+        for it in read.into_iter().filter(|it| !judged.contains(&it.sensor) || foreseen.contains_key(&it.sensor)) {
+            let (came, date) = match foreseen.get(&it.sensor) {
+                Some(then) => (then.came, Some(then.time).filter(|_| then.is_undated()).or(self.time)),
+                None if renamed.contains(&it.value) => continue,
+                None => (vocabulary.came_by(&it.sensor, self.fleet), self.time),
+            };
+            let time = date.filter(|_| it.is_undated()).unwrap_or(it.time);
+            all.push(Stranger { time, came, fleet: self.fleet, ..it });
+        }
+        // These mappings speak for that time only if no change has followed the one that brought the sensor.
+        let is_unread = |it: &&Stranger| !names.contains(&it.sensor) && !vocabulary.has_just_come(&it.sensor);
+        all.extend(part.strangers.iter().filter(is_unread).cloned());
+        all
+    }
+
+    fn parse(&self, text: &[u8], now: Time, vocabulary: &Vocabulary) -> Option<Batch> {
+        let is_meant = |name: &str, _| vocabulary.is_or_was_sensor(name);
+        match &self.form {
+            Form::Lines(precision) => parse::line_protocol(text, *precision, now, vocabulary).ok(),
+            Form::Webhook(name) => {
+                let source = (vocabulary.mappings.webhook(name)?, &Captures::default());
+                parse::mapped(source, text, now, vocabulary, &is_meant).ok()
+            }
+            Form::Published(topic, own_filters) => {
+                let message = Published { topic: topic.into(), payload: text, is_retained: false, own_filters };
+                message.read(now, vocabulary, &is_meant).ok()
+            }
+        }
+    }
+}
