@@ -18,6 +18,6 @@
 
 **Cost.** One empty object for each piece while a log is ahead, which at one a minute is 1,200 for each hour of lead. One more listing for each scan, and for each depot of a selection. A depot that is retired while its log is ahead is named as not archived from its last reading to its retirement.
 
-**Still open.** A stretch that is lost or missing in the middle of such a log is shown at its log times. To place it, readers must choose the objects to open by date, and the piece that is lost has no reading to date it by. That was not attempted. Pieces that 0.4.0 stored have no dates.
+A stretch that is lost or missing in the middle of such a log [was dated later](loss-in-a-log-that-is-ahead.md). Pieces that 0.4.0 stored have no dates.
 
 **Tests.** `no_window_of_an_outage_settles_because_the_log_is_ahead`, `a_piece_is_dated_if_its_log_was_ahead_however_late_it_is_stored` and `a_log_that_is_ahead_vouches_for_nothing_after_its_date`.

@@ -171,10 +171,6 @@ impl Archive {
         Ok(names.iter().all(|name| stored.contains(&path(name))))
     }
 
-    pub async fn has_any_fleet(&self) -> Result<bool> {
-        Ok(!self.fleet_objects().await?.is_empty())
-    }
-
     /// Stores the changes that follow those with these names, and adds theirs.
     pub async fn store_fleet_after(&self, names: &mut Vec<String>, changes: Vec<FleetChange>) -> Result<()> {
         let stored = self.fleet_objects().await?;
@@ -194,7 +190,7 @@ impl Archive {
         Ok(())
     }
 
-    async fn fleet_objects(&self) -> Result<BTreeSet<Path>> {
+    pub(crate) async fn fleet_objects(&self) -> Result<BTreeSet<Path>> {
         let is_ours = |name: &str| name.split('_').map(str::len).eq([13, 10, 32]);
         let listed = self.list(FLEET).await?.into_iter().map(|meta| meta.location);
         Ok(listed.filter(|path| path.filename().is_some_and(is_ours)).collect())

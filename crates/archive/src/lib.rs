@@ -51,6 +51,7 @@ mod stays;
 mod store;
 mod totals;
 mod verify;
+mod versions;
 mod write;
 
 pub use tiertrack_series::{Arrival, Dated, Fleets, Moves, Piece, Point, Ranges, Upload};
@@ -67,6 +68,7 @@ pub use self::section::Coverage;
 pub use self::signers::Signers;
 pub use self::store::{Archive, Location};
 pub use self::verify::{InquiryResult, Problem};
+pub use self::versions::{LoggedVersions, StoredVersions, Unlabelled};
 pub use self::write::Stored;
 
 #[derive(Debug, thiserror::Error)]

@@ -139,6 +139,7 @@ impl Archive {
             selection.search(folders, level != DAYS, true).await?;
         }
         selection.leads = self.leads(depots.iter().map(|depot| Path::from_iter([AHEAD, depot])).collect()).await?;
+        selection.date_faults(&depots).await?;
         // A depot of which nothing was found accounts for nothing, and must still be named.
         let found: BTreeSet<_> = selection.coverage.keys().map(|depot| segment(depot)).collect();
         for depot in depots.difference(&found) {
@@ -355,6 +356,29 @@ impl Selection {
             for sensor in BTreeSet::from_iter(source.block.sensors.iter().filter(|it| self.wanted.has_sensor(it))) {
                 self.sources.entry(sensor.clone()).or_default().push(source.clone());
             }
+        }
+        Ok(())
+    }
+
+    /// A log that is ahead accounts for the period in later objects.
+    async fn date_faults(&mut self, depots: &BTreeSet<String>) -> Result<()> {
+        let ahead = self.period.end..self.leads.log_time_of(self.period.end);
+        let own = [HOURS, DAYS].into_iter().flat_map(|level| depots.iter().map(move |it| Path::from_iter([level, it])));
+        for folder in Vec::from_iter([INCOMING.into()].into_iter().chain(own).filter(|_| !ahead.is_empty())) {
+            let mut objects = self.archive.objects(folder).await?;
+            objects.retain(|(_, name)| ahead.contains(name.logged.start()));
+            for some in objects.chunks(REQUESTS) {
+                for opened in join_all(some.iter().map(|(meta, _)| self.open(meta, false))).await {
+                    for (depot, covered) in unless_gone(opened)?.into_iter().flat_map(|it| it.covered) {
+                        self.note_archived(segment(&depot), covered.known_to());
+                        self.coverage.entry(depot).or_default().add(&covered);
+                    }
+                }
+            }
+        }
+        for (name, coverage) in &mut self.coverage {
+            let depot = segment(name);
+            self.leads.date_faults(&depot, coverage, &self.period, self.archived_to.get(&depot).map_or(-1, |&it| it));
         }
         Ok(())
     }

@@ -132,6 +132,10 @@ fn add_findings(all: &mut Findings, of_scan: Findings, period: &Range<Time>, fou
     of_scan.sensors.into_iter().for_each(|(depot, own)| all.sensors.entry(depot).or_default().extend(own));
     all.readings = all.readings.max(of_scan.readings);
     all.is_migrated |= of_scan.is_migrated;
+    for (depot, times) in of_scan.unlabelled {
+        let own = all.unlabelled.entry(depot).or_default();
+        *own = own.union(&times);
+    }
     all.undescribed.extend(of_scan.undescribed);
 }
 

@@ -20,7 +20,7 @@ use self::plan::{Job, Planner};
 use self::tracks::Track;
 use crate::names::MOVES;
 use crate::stays::{Arrivals, ENDS, Ends};
-use crate::{Archive, Error, Life, Result, Shortfall, Subject};
+use crate::{Archive, Error, Life, Result, Shortfall, StoredVersions, Subject, Unlabelled};
 
 /// Readings that are given out at once, for each core.
 const WAVE: usize = 150_000;
@@ -29,6 +29,7 @@ const DEPOTS_AHEAD: usize = 16;
 pub struct Scanner {
     archive: Archive,
     lives: HashMap<String, Arc<Life>>,
+    versions: StoredVersions,
     arrivals: Arrivals,
     ends: BTreeMap<String, Ends>,
 }
@@ -61,15 +62,17 @@ pub struct Findings {
     pub is_migrated: bool,
     /// Sensors that the fleet's history lacks. Their labels are empty.
     pub undescribed: BTreeSet<Arc<str>>,
+    pub unlabelled: Unlabelled,
 }
 
 impl Archive {
     pub async fn scanner(&self) -> Result<Scanner> {
         self.check_folder()?;
+        let versions = self.stored_versions().await?;
         let lives = self.fleet_history(|_| true).await?.into_iter().map(|(name, life)| (name, life.into())).collect();
         let (arrivals, ends) =
             (self.arrivals(vec![MOVES.into()]).await?, self.ends(ENDS.map(Into::into).into()).await?);
-        Ok(Scanner { archive: self.clone(), lives, arrivals, ends })
+        Ok(Scanner { archive: self.clone(), lives, versions, arrivals, ends })
     }
 }
 

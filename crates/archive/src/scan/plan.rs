@@ -22,7 +22,7 @@ use crate::readings::{OrderSource, Source};
 use crate::section::Coverage;
 use crate::stays::{Ends, left_after};
 use crate::store::{REQUESTS, unless_gone};
-use crate::{Archive, Life, Result, Shortfall, Subject, compute};
+use crate::{Archive, Life, LoggedVersions, Result, Shortfall, StoredVersions, Subject, compute};
 
 const HOUR: Time = 3_600_000;
 
@@ -30,6 +30,10 @@ pub(super) struct Planner<'a> {
     archive: &'a Archive,
     ends: &'a BTreeMap<String, Ends>,
     leads: Leads,
+    stored: &'a StoredVersions,
+    logged: RefCell<LoggedVersions>,
+    /// Readings of the period were logged before this, unless they came late.
+    logged_by: Time,
     period: Range<Time>,
     need: &'a dyn Fn(&Subject) -> Need,
     /// For each sensor in the fleet's history.
@@ -103,7 +107,8 @@ impl<'a> Planner<'a> {
         let (ends, moved, findings) = (&scanner.ends, RefCell::default(), findings.into());
         let mut newest = archive.objects(INCOMING).await?;
         let leads = archive.leads(vec![AHEAD.into()]).await?;
-        let planner = Planner { archive, ends, leads, period, need, needs, moved, findings };
+        let (stored, logged, logged_by) = (&scanner.versions, RefCell::default(), leads.log_time_of(period.end));
+        let planner = Planner { archive, ends, leads, stored, logged, logged_by, period, need, needs, moved, findings };
         let is_needed = |depot: &str| depots.get(&segment(depot)).is_none_or(|it| it.need > Need::Nothing);
         newest.retain(|(_, name)| planner.may_matter(name, Need::Previous));
         for section in planner.open(&newest, true, &is_needed).await? {
@@ -112,7 +117,12 @@ impl<'a> Planner<'a> {
         for folder in [archive.folders(HOURS).await?, archive.folders(DAYS).await?].concat() {
             depots.entry(owner(&folder).into()).or_insert_with_key(|it| Depot::unknown(it));
         }
-        Ok((planner, depots.into_values().filter(|depot| depot.need > Need::Nothing).collect()))
+        let (needed, spared): (Vec<_>, Vec<_>) = depots.into_values().partition(|depot| depot.need > Need::Nothing);
+        // A change that is missing may have given the wanted labels to a depot that seems to have none.
+        let versions =
+            archive.last_versions(spared.into_iter().map(|it| it.segment).collect(), &planner.period).await?;
+        planner.logged.borrow_mut().extend(versions);
+        Ok((planner, needed))
     }
 
     pub async fn plan(&self, Depot { segment, name, need, stays, mut sections }: Depot) -> Result<Vec<Job>> {
@@ -128,6 +138,7 @@ impl<'a> Planner<'a> {
         let mut coverage = Coverage::default();
         sections.iter().for_each(|section| coverage.add(&section.coverage));
         let known_to = coverage.known_to().max(hours_reach).max(last_logged(&others));
+        self.leads.date_faults(&segment, &mut coverage, &self.period, known_to);
         let date = self.leads.date_of(&segment, known_to);
         let due = self.due(&segment, &stays, date.unwrap_or(known_to));
         let shortfall = Shortfall::new(&coverage, &due, known_to, date);
@@ -156,7 +167,7 @@ impl<'a> Planner<'a> {
     }
 
     pub fn findings(self) -> Findings {
-        self.findings.into_inner()
+        Findings { unlabelled: self.stored.lack(&self.logged.into_inner()), ..self.findings.into_inner() }
     }
 
     /// The log times of the period at which a depot may have taken readings in any of these stays.
@@ -171,10 +182,9 @@ impl<'a> Planner<'a> {
     }
 
     fn may_matter(&self, name: &Name, need: Need) -> bool {
-        let touches =
-            |times: &RangeInclusive<Time>| *times.start() < self.period.end && *times.end() >= self.period.start;
-        touches(&name.read)
-            || touches(&name.logged)
+        let touches = |times: &RangeInclusive<Time>, end| *times.start() < end && *times.end() >= self.period.start;
+        touches(&name.read, self.period.end)
+            || touches(&name.logged, self.logged_by)
             || need == Need::Previous && (1..self.period.start).contains(name.read.end())
     }
 
@@ -186,6 +196,7 @@ impl<'a> Planner<'a> {
     ) -> Result<Vec<Opened>> {
         let open = async |meta: &ObjectMeta| {
             let ((mut sections, mut bytes), path) = (self.archive.get_index(meta).await?, &meta.location);
+            sections.iter().for_each(|section| self.logged.borrow_mut().add_section(section, &self.period));
             sections.retain(|section| !section.is_forged && is_needed(&section.depot));
             if may_vanish && !sections.is_empty() && (bytes.len() as u64) < meta.size {
                 bytes = self.archive.get_bytes(path).await?;

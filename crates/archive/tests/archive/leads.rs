@@ -52,8 +52,7 @@ async fn a_log_that_is_ahead_vouches_for_nothing_after_its_date() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the loss is not shown")]
-async fn known_issue_a_loss_in_a_log_that_is_ahead_is_shown_at_its_log_time() {
+async fn a_loss_in_a_log_that_is_ahead_is_shown_at_its_date() {
     let folder = tempfile::tempdir().unwrap();
     let (archive, mut lost) = (in_folder(folder.path()), ahead(1..2));
     let piece = &mut lost.piece;
@@ -62,4 +61,25 @@ async fn known_issue_a_loss_in_a_log_that_is_ahead_is_shown_at_its_log_time() {
         store(&archive, upload).await;
     }
     assert!(!shortfall(&archive, 0..3).await.lost.is_empty(), "the loss is not shown");
+    for _ in 0..2 {
+        assert_eq!(shortfall(&archive, 1..2).await.lost, Ranges::of(START + HOUR, START + 2 * HOUR));
+        assert!(shortfall(&archive, 0..1).await.lost.is_empty());
+        Compactor::new(archive.clone(), "h1").run(SystemTime::now()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn so_is_an_object_that_is_missing() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    for upload in [ahead(0..1), ahead(2..3), ahead(3..4)] {
+        store(&archive, upload).await;
+    }
+    for _ in 0..2 {
+        assert_eq!(shortfall(&archive, 1..2).await.missing, Ranges::of(START + HOUR, START + 2 * HOUR));
+        for whole in [0..1, 3..4] {
+            assert!(shortfall(&archive, whole).await.missing.is_empty());
+        }
+        Compactor::new(archive.clone(), "h1").run(SystemTime::now()).await.unwrap();
+    }
 }

@@ -84,8 +84,7 @@ impl State {
         if offers.is_empty() {
             return;
         }
-        let homes = self.catalog.depots.iter().filter(|depot| depot.retired_at.is_none()).map(|depot| depot.home);
-        let homes = BTreeSet::from_iter(homes).len();
+        let homes = self.home_hubs().len();
         let chosen = offers.iter().find(|&&(hub, id, since)| {
             let votes = offers.iter().filter(|it| it.1 == id).count();
             let has_waited = votes > 1 || homes < 3 || self.now - since >= SECOND_ARCHIVE_OFFER;
@@ -95,6 +94,19 @@ impl State {
             (self.registry.archive, self.registry.archive_offers) = (Some(id), Vec::new());
             (0..self.hubs.len() as HubId).for_each(|hub| self.tell(hub, RootToHub::Archive(id)));
         }
+    }
+
+    fn home_hubs(&self) -> BTreeSet<HubId> {
+        self.catalog.depots.iter().filter(|depot| depot.retired_at.is_none()).map(|depot| depot.home).collect()
+    }
+
+    /// While some hub's offer of an archive has yet to be taken, the hubs that have not made the commonest one.
+    pub fn hubs_awaited_for_archive(&self) -> Vec<&str> {
+        let offers = &self.registry.archive_offers;
+        let votes = |id: &u64| offers.iter().filter(|it| it.1 == *id).count();
+        let Some(id) = offers.iter().rev().map(|it| it.1).max_by_key(votes) else { return Vec::new() };
+        let others = self.home_hubs().into_iter().filter(|&hub| !offers.iter().any(|it| (it.0, it.1) == (hub, id)));
+        others.map(|hub| &*self.catalog.hubs[hub as usize].name).collect()
     }
 
     /// Call too when a hub has been told that this depot is retired.
@@ -132,7 +144,7 @@ mod tests {
         chosen_among(offers, hubs, offers)
     }
 
-    fn chosen_among(named: &[u64], hubs: usize, offers: &[u64]) -> Vec<Option<u64>> {
+    fn founded(hubs: usize) -> State {
         let depot = |no| FleetDepot { name: format!("d{no}"), hub: format!("h{no}"), labels: Vec::new() };
         let fleet = Fleet {
             hubs: (0..hubs).map(|no| FleetHub { name: format!("h{no}"), address: None }).collect(),
@@ -141,6 +153,11 @@ mod tests {
         };
         let (catalog, mut state) = (Catalog::found(&fleet, &[].into()).unwrap().into(), State::default());
         state.apply(Command::Found { catalog, tuning: Tuning::default(), admin: [0; 32], time: 1_800_000_000_000 });
+        state
+    }
+
+    fn chosen_among(named: &[u64], hubs: usize, offers: &[u64]) -> Vec<Option<u64>> {
+        let mut state = founded(hubs);
         state.registry.archive_urls.extend(named.iter().map(|id| format!("s3://{id}/")));
         let mut chosen = Vec::new();
         for (hub, &id) in (0..).zip(offers) {
@@ -176,6 +193,16 @@ mod tests {
         assert_eq!(chosen_among(&[1], 40, &[7]), [None; 2]);
         assert_eq!(chosen_among(&[], 3, &[1, 1]), [None, Some(1), Some(1)]);
         assert_eq!(chosen_among(&[], 1, &[1]), [Some(1); 2]);
+    }
+
+    #[test]
+    fn the_hubs_that_a_new_archive_waits_for_are_named() {
+        let mut state = founded(3);
+        assert!(state.hubs_awaited_for_archive().is_empty());
+        for (hub, id, awaited) in [(0, 1, "h1 h2"), (1, 7, "h1 h2"), (2, 1, "")] {
+            state.hear_archive_offer(hub, id, None);
+            assert_eq!(state.hubs_awaited_for_archive().join(" "), awaited);
+        }
     }
 
     #[test]

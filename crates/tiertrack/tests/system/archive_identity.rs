@@ -83,3 +83,20 @@ fn an_archive_that_is_started_again_gets_the_fleet() {
     archive_through_each_hub(&network);
     until("its readings have labels", || new.join("fleet").exists());
 }
+
+#[test]
+fn changes_of_fleet_that_vanish_between_two_writes_are_stored_again() {
+    let network = Network::start_with(write_fleet, &QUICK);
+    let (fleet, away) = (network.path("network/archive/fleet"), network.path("away"));
+    let archive_through_each_hub = || {
+        let logged = [("d1", "t1"), ("d3", "t3")].map(|(depot, sensor)| (depot, network.log(depot, sensor, 1.0)));
+        logged.into_iter().for_each(|(depot, at)| drop(await_past(&network, depot, "archived_to", at)));
+    };
+    archive_through_each_hub();
+    until("the fleet is archived", || fleet.exists());
+    (0..2).for_each(|_| archive_through_each_hub());
+
+    fs::rename(&fleet, away).unwrap();
+    archive_through_each_hub();
+    until("its readings have labels", || fleet.exists());
+}

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tiertrack_archive::{Archive, Compactor, Dated, Error, Location, Stored, Upload, Wanted};
+use tiertrack_archive::{Archive, Compactor, Dated, Error, Location, LoggedVersions, Stored, Upload, Wanted};
 use tiertrack_hub::{ArchiveReply, ArchiveRequest, Recorded};
 use tiertrack_protocol::inquiry::Stretches;
 use tiertrack_protocol::share::Share;
@@ -52,8 +52,6 @@ struct Worker {
     /// Objects stored since the last merge.
     unmerged: Cell<usize>,
     merge_is_due: Notify,
-    /// The fleet has been found in the archive, since this start and since that last failed or was merged.
-    has_seen_fleet: Cell<bool>,
     fetches: Semaphore,
     fleet: FleetArchiver,
     bytes: Counter,
@@ -79,7 +77,6 @@ impl Archiver {
             hub,
             unmerged,
             merge_is_due,
-            has_seen_fleet: Cell::new(false),
             fetches: Semaphore::new(MOST_FETCHES),
             fleet: FleetArchiver::default(),
             bytes,
@@ -151,27 +148,21 @@ impl Worker {
                     self.bytes.inc_by(stored.bytes);
                     self.unmerged.update(|count| count + 1);
                     self.merge_is_due.notify_one();
-                    self.look_for_fleet().await;
+                    self.look_for_fleet(&uploads).await;
                     return stored.refused;
                 }
                 Err(error) => self.note_failure(&error, "store readings"),
             }
-            self.has_seen_fleet.set(false);
             tokio::time::sleep(RETRY).await;
         }
     }
 
     /// An archive that is started again has the old one's id, so the roots cannot tell that it lacks what they have had stored.
-    async fn look_for_fleet(&self) {
-        if !self.has_seen_fleet.get() || self.unmerged.get() >= MERGE_AFTER {
-            match async { self.given()?.has_any_fleet().await }.await {
-                Ok(true) => self.has_seen_fleet.set(true),
-                Ok(false) => {
-                    self.has_seen_fleet.set(false);
-                    self.outbox.send(ArchiveReply::LacksFleet).ok();
-                }
-                Err(error) => self.note_failure(&error, "look for the fleet"),
-            }
+    async fn look_for_fleet(&self, uploads: &[Upload]) {
+        match async { self.given()?.stored_versions().await }.await {
+            Ok(stored) if !stored.is_empty() && stored.lack(&LoggedVersions::of(uploads)).is_empty() => {}
+            Ok(_) => drop(self.outbox.send(ArchiveReply::LacksFleet)),
+            Err(error) => self.note_failure(&error, "look for the fleet"),
         }
     }
 
@@ -179,7 +170,9 @@ impl Worker {
         let began = Instant::now();
         while self.id.borrow().is_none() {
             if began.elapsed() > SECOND_ARCHIVE_OFFER.to_std() + OFFER_ANSWERED_WITHIN {
-                return Err(Error::Location("the roots have not said which archive is the network's".into()));
+                let why = "the roots have not said which archive is the network's. They wait for most hubs to name the same \
+                           one, so start the others, or give the roots this --archive too";
+                return Err(Error::Location(why.into()));
             }
             let has_archived = uploads.iter().any(|upload| upload.piece.after >= 0);
             let offer = self.given()?.id_to_offer(self.new_id, has_archived).await?;

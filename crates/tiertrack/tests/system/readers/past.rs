@@ -159,6 +159,15 @@ impl Past {
         assert_eq!(RUNTIME.block_on(self.archive.store("h", Vec::from_iter(uploads))).unwrap().refused, [0; 0]);
     }
 
+    pub fn lose_newest_fleet(&self) {
+        std::fs::remove_file(self.folder.path().join("fleet").join(self.stored.last().unwrap())).unwrap();
+    }
+
+    /// As `archive verify` finds them.
+    pub fn problems(&self) -> usize {
+        RUNTIME.block_on(self.archive.verify(&BTreeMap::new())).unwrap().problems.len()
+    }
+
     pub fn merge(&self, hours_later: u64) {
         let now = SystemTime::now() + Duration::from_secs(3600 * hours_later);
         RUNTIME.block_on(Compactor::new(self.archive.clone(), "h").run(now)).unwrap();

@@ -250,3 +250,36 @@ fn every_command_names_pending_readings_that_were_uploaded_a_month_late() {
     past.archive_to(hour(721));
     assert_has(&common_remarks(&past, 0..2), &["pending at d1"]);
 }
+
+fn without_its_newest_change_of_fleet() -> Past {
+    let mut past = Past::new("sensor,depot,line good,d0,vaccines s,d1,empty");
+    past.upload("good", hour(2), steady(0..2, 4));
+    past.apply(hour(3), "sensor,depot,line good,d0,vaccines s,d1,vaccines");
+    past.upload("s", hour(6), steady(4..6, 30));
+    past.archive_to(hour(7));
+    assert_eq!(past.problems(), 0);
+    past.lose_newest_fleet();
+    past
+}
+
+#[test]
+#[should_panic(expected = "the archive passes")]
+fn known_issue_verify_misses_the_newest_change_of_fleet() {
+    assert_ne!(without_its_newest_change_of_fleet().problems(), 0, "the archive passes");
+}
+
+#[test]
+fn every_reader_names_log_whose_change_of_fleet_is_missing() {
+    let past = without_its_newest_change_of_fleet();
+    let (whole, remark) = (hour(0)..hour(7), "a change of fleet that the archive lacks");
+    let ask = ["ask", "SELECT max(value) FROM readings WHERE line = 'vaccines'"];
+    let rule = ["rules", "test", "--when", "line = 'vaccines' AND value > 8", "--for", "1m"];
+    for hours_later in [0, 48, 48] {
+        for command in [&ask[..], &rule] {
+            assert_has(&past.run(command, &whole).1, &["d1", remark]);
+            assert!(!past.run(command, &(hour(0)..hour(2))).1.contains("d1"));
+        }
+        assert_has(&past.run(&["report", "--label", "line=vaccines"], &whole).0, &[remark]);
+        past.merge(hours_later);
+    }
+}

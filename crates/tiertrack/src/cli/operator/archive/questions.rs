@@ -147,6 +147,7 @@ impl Past {
     fn remark_on(&self, findings: &Findings, period: &Range<Time>) -> anyhow::Result<()> {
         shortfalls::tell_of(&findings.depots);
         remark_on_readings(findings);
+        shortfalls::remark_on_labels(&findings.unlabelled).into_iter().for_each(|remark| eprintln!("{remark}"));
         block_on(async {
             let archive = Archive::open(&self.archive.archive)?;
             let aftermath = archive.aftermath(findings.depots.keys().map(|it| &**it), period).await?;

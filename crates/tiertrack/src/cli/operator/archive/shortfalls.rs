@@ -3,13 +3,22 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tiertrack_archive::{Aftermath, Selection, Shortfall};
+use tiertrack_archive::{Aftermath, Selection, Shortfall, Unlabelled};
 
 use super::stretch;
 use crate::cli::operator::text::some_of;
 
 pub fn tell_of(depots: &BTreeMap<Arc<str>, Shortfall>) {
     remarks(depots).iter().for_each(|remark| eprintln!("{remark}"));
+}
+
+pub fn remark_on_labels(depots: &Unlabelled) -> Option<String> {
+    let times = depots.values().filter_map(|it| it.span()).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
+    Some(format!(
+        "At least what {} logged {} is under a change of fleet that the archive lacks, so it may be taken for other labels than its own.",
+        some_of(&Vec::from_iter(depots.keys())),
+        stretch(times)
+    ))
 }
 
 pub fn tell_of_pending(aftermath: &Aftermath, is_meant: impl Fn(&str) -> bool) {

@@ -48,6 +48,7 @@ pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError>
         |(trouble, sign): &(Trouble, Sign)| !matches!(sign, Sign::Absent(_)) || record.latest.contains_key(trouble);
     signs.of.extend(root.group.read(|state| super::signs::unlisted(&state.0)));
     signs.of.extend(root.group.read(|state| super::signs::awaited_holders(&state.0)));
+    root.group.read(|state| signs.explain_archive_lag(&state.0.hubs_awaited_for_archive()));
     signs.of.extend(super::clocks::signs(root, signs.time).filter(matters));
     signs.add_hub_copies(&sources, &status.hubs, &root.group.read(|state| super::copies::disk_faults(&state.0)));
     let nodes = crate::daemon::root::api::nodes::listed(root);

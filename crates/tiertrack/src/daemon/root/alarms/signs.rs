@@ -145,6 +145,19 @@ impl Signs {
         self
     }
 
+    /// Says why hubs are behind with the archive, if the roots have yet to choose one.
+    pub fn explain_archive_lag(&mut self, awaited: &[&str]) {
+        let awaited = awaited.join(", ");
+        for it in self.of.iter_mut().filter(|_| !awaited.is_empty()) {
+            if let (Trouble::ArchiveBehind(_), Sign::Several { reason, .. }) = it {
+                *reason += &format!(
+                    ". Nothing is archived until most hubs have named the same archive, and these have not: {awaited}. Start \
+                     them with it, or give the roots that --archive"
+                );
+            }
+        }
+    }
+
     /// Adds each root, with what is wrong with it if anything is.
     pub fn with_roots(mut self, roots: BTreeMap<String, Option<String>>) -> Self {
         for (root, fault) in roots {

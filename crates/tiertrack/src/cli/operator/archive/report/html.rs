@@ -18,7 +18,7 @@ use crate::utc::rfc3339;
 const NONE: &str = "–";
 
 pub fn page(report: &Report) -> Markup {
-    let Report { title, archive, period, made_at, sections, is_migrated } = report;
+    let Report { title, archive, period, made_at, sections, is_migrated, remark_on_labels } = report;
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -35,6 +35,7 @@ pub fn page(report: &Report) -> Markup {
                     "Made at " (when(*made_at)) " by tiertrack " (env!("CARGO_PKG_VERSION")) " from " (archive) ". "
                     "Every reading used was checked against its SHA-256 checksum."
                     @if *is_migrated { " Readings that a release before 0.4 archived have the labels that their sensors had at the upgrade." }
+                    @if let Some(remark) = remark_on_labels { " " strong { (remark) } }
                 }
                 @if sections.len() > 1 { (summary(sections)) }
                 @for it in sections { (section(it, period)) }

@@ -55,6 +55,7 @@ struct Report {
     sections: Vec<Section>,
     /// Some readings have the labels of a migration, since an older release archived them.
     is_migrated: bool,
+    remark_on_labels: Option<String>,
 }
 
 pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyhow::Result<()> {
@@ -65,10 +66,16 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
     let homes = homes(root.as_ref(), subject.sensors_without_fleet());
     let waiting = spinner("Reading the archive");
     let report = block_on(async {
-        let (selection, lives) = subject.select(&Archive::open(&archive.archive)?, asked.clone(), gap, homes).await?;
+        let opened = Archive::open(&archive.archive)?;
+        let stored = opened.stored_versions().await?;
+        let (selection, lives) = subject.select(&opened, asked.clone(), gap, homes).await?;
         let selection = selection.with_later_losses().await;
         let start = period.from.or(selection.first_time());
         let period = start.context("the archive has no such readings; give --from to report that as a gap")?..asked.end;
+        let is_narrow = subject.is_by_name() || subject.depot.is_some();
+        let depots = is_narrow.then(|| selection.coverage().map(|it| it.0).collect());
+        let unlabelled = stored.lack(&opened.logged_versions(depots, &period).await?);
+        let remark_on_labels = super::shortfalls::remark_on_labels(&unlabelled).inspect(|it| eprintln!("{it}"));
         let (mut sections, mut is_migrated) = (Vec::new(), false);
         let aftermath = selection.aftermath().await?;
         let sources = Sources {
@@ -95,6 +102,7 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
             made_at,
             sections,
             is_migrated,
+            remark_on_labels,
         })
     })?;
     drop(waiting);
