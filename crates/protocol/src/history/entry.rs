@@ -96,8 +96,8 @@ pub enum Act {
     Settled {
         depot: DepotId,
         what: String,
-        /// They were given up with no word from the depot.
-        is_written_off: bool,
+        /// The log time up to which they were given up, with no word from their depot.
+        written_off_to: Option<Time>,
     },
     /// The time of the cursor that first had a fleet which retired some of a depot's sensors. Their runs were cut there.
     FleetShown {

@@ -92,8 +92,8 @@ impl State {
                     GivenNote { by: entry.who, at: entry.time, note, seen_at },
                 );
             }
-            Act::Settled { depot, what, is_written_off } => {
-                return self.settle(depot, is_written_off, AuditEntry { time: entry.time, who: entry.who, what });
+            Act::Settled { depot, what, written_off_to } => {
+                return self.settle(depot, written_off_to, AuditEntry { time: entry.time, who: entry.who, what });
             }
             Act::NewKey { node, serial_tag } => return self.recall_key(node, serial_tag, entry.time),
             Act::FleetShown { depot, fleet, at } => {

@@ -400,6 +400,9 @@ impl State {
         self.review_catch_up();
         self.attach_recalled_notes();
         self.backlog.sweep(time, self.version);
+        if self.ticks.is_multiple_of(4) {
+            self.review_notes(time);
+        }
         if self.ticks.is_multiple_of(120) {
             self.tidy_ledger(time);
             self.tidy_alarms();

@@ -51,20 +51,23 @@ impl State {
             Err(error) => return Outcome::Refused(Problems(vec![error.to_string()])),
         };
         let is_written_off = self.written_off_by(depot, action, chosen).is_some() && !self.is_as_release_0_4;
+        let known_to = Some(self.cursor(id).time).max(self.depots[id as usize].arrears.map(|it| it.to));
+        let written_off_to = known_to.filter(|_| is_written_off);
         let verb = if action == PendingAction::Accept { "accept" } else { "discard" };
         let sensor = chosen.sensor.as_ref().map_or(String::new(), |name| format!(" of {name}"));
         let from = if chosen.from > 0 { format!(" from {}", chosen.from) } else { String::new() };
         let to = if chosen.to < END_OF_TIME { format!(" up to {}", chosen.to) } else { String::new() };
         let what = format!("told {depot} to {verb} its pending readings{sensor}{from}{to}");
-        self.record_new(who.clone(), time, Act::Settled { depot: id, what: what.clone(), is_written_off });
-        self.settle(id, is_written_off, AuditEntry { time, who, what });
+        self.record_new(who.clone(), time, Act::Settled { depot: id, what: what.clone(), written_off_to });
+        self.settle(id, written_off_to, AuditEntry { time, who, what });
         Outcome::Done
     }
 
-    pub(super) fn settle(&mut self, depot: DepotId, is_written_off: bool, order: AuditEntry) {
-        if is_written_off {
-            let record = &mut self.depots[depot as usize];
-            record.written_off_to = Some(record.reported.cursor.time).max(record.arrears.map(|it| it.to));
+    pub(super) fn settle(&mut self, depot: DepotId, written_off_to: Option<Time>, order: AuditEntry) {
+        let record = &mut self.depots[depot as usize];
+        record.written_off_to = record.written_off_to.max(written_off_to);
+        // An order that comes back late says nothing of what the depot has kept since.
+        if Some(record.reported.cursor.time) <= written_off_to {
             record.reported.cursor.pending = 0;
         }
         self.access.record(order);

@@ -237,3 +237,17 @@ fn known_issue_a_defrost_pages_if_its_units_clock_is_slow_by_more_than_the_grace
     let firsts = DEFROST.play_as(fridge(), &[], |began_at, second| DEFROST.readings(began_at - HOUR, second));
     assert_eq!(firsts, [None; 2], "an explained excursion has paged");
 }
+
+#[test]
+#[should_panic(expected = "the siren has sounded")]
+fn known_issue_a_defrost_sounds_the_siren_of_a_depot_that_booted_with_a_slow_clock() {
+    let (mut world, node) = (fridge(), super::fixtures::DEPOT);
+    let (off, set_clock) = (Action::Unplug { node }, Action::SetClock { node, error: -128_000 });
+    play(&mut world, &[(CUT, 0), (off, 130_000), (set_clock, 0), (START, 15_000)]);
+    let began_at = now(&world);
+    for second in 0..50 {
+        world.send_to(node, &DEFROST.readings(began_at, second)).unwrap();
+        world.run_for(1000).unwrap();
+        assert!(world.sites[1].listing().unwrap().excursions().all(|it| it.is_explained), "the siren has sounded");
+    }
+}

@@ -56,3 +56,16 @@ fn a_cut_excursion_takes_in_a_run_that_a_late_reading_has_split_off() {
     let ends = Vec::from_iter(world.control.state.excursions().newest_first(None, false).map(|it| it.1.end.unwrap()));
     assert!(*ends.iter().max().unwrap() >= later_part, "nothing listed overlaps it: {later_part}, {ends:?}");
 }
+
+#[test]
+fn a_new_thaw_is_listed_though_a_slow_clock_keeps_the_last_one_open() {
+    let mut world = staffed();
+    (0..3).for_each(|_| read(&mut world, 0, WARM, 5000));
+    let (off, set_clock) = (Action::Unplug { node: DEPOT }, Action::SetClock { node: DEPOT, error: -128_000 });
+    play(&mut world, &[(CUT, 0), (off, 130_000), (set_clock, 0), (START, 15_000)]);
+    for value in [COLD, WARM, WARM, WARM] {
+        world.send_to(DEPOT, &[Reading { sensor: 0, time: now(&world), value }]).unwrap();
+        world.run_for(4000).unwrap();
+    }
+    assert_eq!(at_depot(&world).len(), 2);
+}

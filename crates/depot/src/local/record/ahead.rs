@@ -23,9 +23,12 @@ impl Record {
         for sensor in depot.pending.sensors().filter(|&no| depot.numbering.working(depot.name_of(no)) == Some(no)) {
             let is_open =
                 |rule| self.of_stay(&depot.numbering, &sensor).any(|it| it.0.1 == rule && it.1.extent.end.is_none());
-            let applies = |it: &&Monitor| it.terms.ended.is_none() && it.sensors.contains(&sensor) && !is_open(it.rule);
+            let applies = |it: &&Monitor| it.terms.ended.is_none() && it.sensors.contains(&sensor);
+            let counted_to = depot.numbering.relabels.newest(sensor, &depot.log.tip().last).map(|it| it.time);
             all.extend(depot.numbering.layout.monitors.iter().filter(applies).filter_map(|monitor| {
                 let (first, extremes) = depot.pending_excursion((monitor, sensor), follower, now)?;
+                // A note on an open excursion must not hush a run that has begun since.
+                (Some(first.time) > counted_to || !is_open(monitor.rule)).then_some(())?;
                 let (key, extent) =
                     ((sensor, monitor.rule, first.time), Extent::of_run(first.time, RunEnd::Open, extremes));
                 self.new_excursion((name, depot), key, extent, first.logged_at + monitor.terms.held_for)

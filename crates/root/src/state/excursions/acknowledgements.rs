@@ -20,7 +20,7 @@ impl Excursion {
         self.notes_count_at()
             .map(|[seen_at, _]| seen_at)
             .chain(self.alerts.repeated_at)
-            .any(|at| Some(at) >= self.alerts.renewed_at)
+            .any(|at| Some(at) >= self.alerts.renewed_at.max(self.alerts.noticed_at))
     }
 
     /// The time that each of its notes is judged by, if it can count at all, and the time at which it was made.

@@ -28,6 +28,8 @@ pub(super) struct AlertHistory {
     pub is_excused: bool,
     /// When a root was last sent one of its notes again. That may be a person who used the same words, or a retry that came late.
     pub repeated_at: Option<Time>,
+    /// That of its last page, once it has a note. One from before that counts in the list no more than it does for the page.
+    pub noticed_at: Option<Time>,
 }
 
 /// The last page that an excursion is owed, or has had.
@@ -162,6 +164,23 @@ impl State {
     /// Cheap to take, so that it can be read at length while commands are applied.
     pub fn pages(&self) -> Pages {
         Pages { catalog: self.catalog.clone(), record: self.excursions.clone(), timeline: self.timeline.clone() }
+    }
+
+    /// Has the list ask for a new note wherever the end of a maintenance has brought a new page.
+    pub(in crate::state) fn review_notes(&mut self, now: Time) {
+        if self.excursions.maintenance().is_empty() {
+            return;
+        }
+        let (pages, mut relabels) = (self.pages(), HashMap::new());
+        let changed = Vec::from_iter(pages.record.notices().filter_map(|(id, notice)| {
+            let it = pages.record.get(id).filter(|it| it.acknowledged().is_some())?;
+            let page = it.page(id, notice, &pages.held((id, it), &mut relabels, now), now);
+            Some((id, page.and_then(|it| it.noticed_at))).filter(|new| new.1 != it.alerts.noticed_at)
+        }));
+        drop(pages);
+        for (id, noticed_at) in changed {
+            self.excursions.recounting(id, |it| it.alerts.noticed_at = noticed_at);
+        }
     }
 
     /// Drops the notices of the excursions that are owed nothing.

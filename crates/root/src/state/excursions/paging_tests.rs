@@ -503,3 +503,17 @@ fn known_issue_restored_roots_page_again_if_a_column_has_been_added() {
     let [first, again] = [first, restored].map(|it| it.excursions.notices().next().unwrap().1.labels.clone());
     assert_eq!(first, again, "it is another alert");
 }
+
+#[test]
+fn the_list_asks_for_a_new_note_once_a_maintenance_has_ended() {
+    let waiting = |notes| Story { notes, ..warm(35..999) }.under(30..60).play().1.excursions.unacknowledged();
+    assert_eq!([waiting(vec![50]), waiting(vec![50, 70])], [1, 0]);
+}
+
+/// It was written at 50 s, by a clock that is 40 s fast. The roots are told nothing else of it.
+#[test]
+#[should_panic(expected = "it counts as an answer")]
+fn known_issue_a_fast_clock_dates_a_note_after_its_maintenance() {
+    let story = Story { outage: 20..100, depot_notes: vec![50 + 40], ..warm(35..999) }.under(30..60);
+    assert_eq!(story.pages(), [100], "it counts as an answer");
+}

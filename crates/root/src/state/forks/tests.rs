@@ -109,3 +109,21 @@ fn a_maintenance_that_was_asked_for_again_and_ended_stays_ended() {
     make(&mut one, 7, Change::Maintain(Maintenance::End("m".into())));
     assert_eq!(Vec::from_iter(shown(&one, &other, 16).excursions.maintenance().iter().map(|it| it.to)), [7]);
 }
+
+#[test]
+fn a_write_off_that_comes_back_late_takes_no_newer_reading() {
+    let mut state = founded();
+    let order = tiertrack_protocol::history::Act::Settled { depot: 0, what: String::new(), written_off_to: Some(5) };
+    let cursor = &mut state.depots[0].reported.cursor;
+    (cursor.time, cursor.pending) = (9, 3);
+    state.enter_again(state.entry("ann".into(), 6, order));
+    assert_eq!((state.depots[0].written_off_to, state.cursor(0).pending), (Some(5), 3));
+}
+
+#[test]
+#[should_panic(expected = "the change of fleet is gone")]
+fn known_issue_a_token_that_is_made_again_displaces_a_given_up_hubs_changes() {
+    let token = |hash| Change::CreateToken { name: "x".into(), token: Token::new([hash; 32], Role::View) };
+    let merged = shown(&after(&founded(), 2, [token(1)]), &after(&founded(), 3, [token(2), adding("e")]), 16);
+    assert_eq!(merged.catalog.depots.len(), 2, "the change of fleet is gone");
+}

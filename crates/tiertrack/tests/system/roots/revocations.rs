@@ -131,6 +131,7 @@ fn known_issue_a_revoked_token_works_if_most_roots_have_lost_their_history_and_t
     network.kill("h1");
     ["r2", "r3"].into_iter().for_each(|root| fs::remove_file(network.node(root).tls.join("history")).unwrap());
     ["r1", "r2", "r3", "h2"].into_iter().for_each(|node| network.restart(node));
+    network.await_ready("r1");
     assert_eq!(status_for(&network, &leaver), 401, "a revoked token works again");
 }
 

@@ -1,0 +1,9 @@
+# A depot that never ran is `lost` from 1970
+
+It is [open](../../docs/known-issues/wrong/a-depot-that-never-ran-is-listed-as-lost-after-a-restore.md).
+
+**Found by** [a review of merged histories](../runs/review-of-merged-histories.md), which has the steps.
+
+**Cause.** Restored roots now take a retired depot that they have not heard to have lost all since the backup. That stopped a moved sensor's readings from counting twice, which was worse, so it stays.
+
+**Fix to try.** Enter a depot's first report in the history.
