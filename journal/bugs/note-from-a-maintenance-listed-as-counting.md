@@ -11,3 +11,5 @@
 **Test.** `the_list_asks_for_a_new_note_once_a_maintenance_has_ended`.
 
 **Cost.** A pass over the notices, while there is any maintenance.
+
+A property test demanded that any note count. It now works out from its own story which do.

@@ -405,10 +405,12 @@ fn stories() -> impl Strategy<Value = Story> {
 
 proptest! {
     #[test]
-    fn with_no_defrost_an_excursion_waits_until_it_has_any_note(story in stories()) {
-        let (_, state) = Story { defrost_to: None, ..story }.play();
+    fn with_no_defrost_an_excursion_waits_until_it_has_a_note_since_its_last_maintenance(story in stories()) {
+        let story = Story { defrost_to: None, ..story };
+        let (_, state) = story.play();
+        let freed_at = story.warm.clone().skip(1).filter(|&it| story.could_page(it) && !story.could_page(it - 1)).max();
         let (_, it) = state.excursions.newest_first(None, false).next().unwrap();
-        prop_assert_eq!(state.excursions.unacknowledged(), usize::from(it.notes().next().is_none()));
+        prop_assert_eq!(state.excursions.unacknowledged(), usize::from(it.notes().all(|note| Some(note.at) < freed_at.map(at))));
     }
 
     #[test]
