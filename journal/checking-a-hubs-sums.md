@@ -22,3 +22,14 @@ keeps the revocation, and has every depot report again. Before, that was unsafe:
 
 **Not built: tags that sum.** They fit, and would end false holes, excursions and settled counts. They need a key for each disk of each depot, kept through clones and restores, and tags that survive staged backlogs and
 changes of layout. There was no time to do that safely. So [the bug stays open](../docs/known-issues/theft/a-false-report-makes-a-hole-or-claims-a-copy.md), with that fix left to try.
+
+**Cheaper guards against a false hole** were weighed by reading, and none was built.
+
+| Guard | Why it is not enough |
+|---|---|
+| The depot signs its word that a log is lost | Given a false mark, it says so in good faith |
+| It refuses a mark that its own whole disk never had | A clone that has counted, and has died with its copies, looks the same. A hub can make up that clone |
+| It signs each new boot | About 400 bytes each, so 600 kB after a power cut, which is half a minute of the whole limit. A false count in a true boot still makes a hole |
+| A tag in each cursor, which only the depot checks | 4 B × 750/s = 3 kB/s. A machine with a new key cannot check it, and would take a true log for false |
+
+Each would also need the roots to take a mark back. And none makes a false sum true, so a theft would need the restore all the same.

@@ -8,8 +8,9 @@ So depots would have to sign each request, and the roots know no depot's key unt
 
 **A hub uses up the traffic limit.** [No code can stop the bytes arriving](what-a-thief-can-still-do.md#no-fix-is-possible).
 
-**A hub speaks for its own depots to the roots.** The roots sign a reading that is passed on, or a reply, on the word of the hub that brought it. So a hub can still make up one for a sensor that has left one of its depots, or a note.
-It can misstate those depots' values outright, since hubs merge them. *To try:* have depots sign those too, with the keys kept as above. A hub's answer for a depot that is away can never have that.
+**A hub speaks for its own depots to the roots.** Depots [now sign](hub-forges-a-note-or-an-excuse.md) notes, but not the readings that they pass on. A hub's answer for a depot that is away can never be signed.
+
+**A huge backlog stalls the roots.** Its rows must appear with its cursor, or an answer would count what it does not cover. *To try:* enter them piece by piece in a hidden copy of each ledger, and switch in one step.
 
 **The issuer outlasts its root.** With an issuer for each root, revoking a root that is merely lost would shut out a third of the depots that have renewed. They could not renew elsewhere, since a thief's made-up certificates
 look just like theirs. *To try:* record every serial and key that the issuer signs in the catalog's history, and admit no other of its certificates once any root has been revoked. Renewals before that record began would need the authority.

@@ -40,6 +40,7 @@ mod log;
 mod merge;
 mod names;
 mod object;
+mod omissions;
 mod read;
 mod readings;
 mod replies;
@@ -91,6 +92,11 @@ pub enum Error {
     Other(String),
     #[error("the object {name} is damaged: {why}")]
     Damaged { name: String, why: &'static str },
+    #[error(
+        "the object {name} has records that {depot} is not known to have signed. If the network's authority has been replaced \
+         since, give the earlier one with --ca. Otherwise a hub has forged them: see SECURITY.md"
+    )]
+    Unsigned { name: String, depot: String },
     #[error("the object {name} has format {version}, which is from a later release")]
     Newer { name: String, version: u8 },
 }

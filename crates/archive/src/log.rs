@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::path::Path;
-use tiertrack_query::{Batch, Extract, Mark, Reading, SensorNo, Time};
+use tiertrack_query::{Batch, Extract, Mark, Reading, Record, SensorNo, Time};
 use tiertrack_records::fetch::{Answer, Ask, End, Filter, Tracer, by_boot};
-use tiertrack_series::Point;
+use tiertrack_series::{Point, readings_in};
 
 use crate::names::{DAYS, HOURS, INCOMING, folder};
 use crate::object::{Object, damaged};
@@ -110,8 +110,14 @@ impl Archive {
         } else if run.after >= filter.to || !filter.own_times.is_none_or(has_own_times) {
             tracer.skip_to(start);
         } else if let Some(object) = unless_lost(self.get(&run.path).await)? {
-            let batches = unless_lost(compute(move || batches_of(&object, &run.section)).await)?;
-            for stretch in by_boot(start, batches.unwrap_or_default()).into_iter().rev() {
+            let mut batches =
+                unless_lost(compute(move || batches_of(&object, &run.section)).await)?.unwrap_or_default();
+            for record in batches.iter_mut().flat_map(|batch| batch.others.last_mut()) {
+                if let Record::Proof(proof) = record {
+                    proof.names.digests = Default::default();
+                }
+            }
+            for stretch in by_boot(start, batches).into_iter().rev() {
                 let holds = |at: &End| stretch.parent.count < at.mark.count && at.mark.count <= stretch.end().count;
                 if tracer.next_wanted().filter(holds).is_some_and(|at| at.mark.boot == stretch.boot()) {
                     tracer.take(stretch);
@@ -133,18 +139,19 @@ pub(crate) fn batches_of(object: &Object, section: &Section) -> Result<Vec<Batch
         let (number, points) = run?;
         series.entry(number.unwrap_or_default()).or_default().extend(points);
     }
+    let misfit = || damaged(&object.path, "its log order does not fit its readings");
     let mut next = |sensor: SensorNo| {
         let point = series.get_mut(&sensor).and_then(VecDeque::pop_front);
         let reading = point.map(|Point { time, value }| Reading { sensor, time, value });
-        reading.ok_or_else(|| damaged(&object.path, "its log order does not fit its readings"))
+        reading.ok_or_else(misfit)
     };
     let order = section.order.as_ref().expect("it has marks");
     order.read(&object.path, &object.bytes_of(&order.part), |outline| {
         let mut readings = outline.all_sensors().map(&mut next).collect::<Result<Vec<_>>>()?;
-        readings.truncate(outline.sensors.len());
-        let others = outline.others.clone();
-        batches.push(Batch { logged_at: outline.logged_at, boot: outline.boot, readings, others });
-        Ok(())
+        let (late, others) = (readings.split_off(outline.sensors.len()), outline.others.clone());
+        let batch = batches.push_mut(Batch { logged_at: outline.logged_at, boot: outline.boot, readings, others });
+        // Readers take a late reading from its block, and a proof is of its record.
+        readings_in(batch).skip(outline.sensors.len()).eq(late).then_some(()).ok_or_else(misfit)
     })?;
-    Ok(batches)
+    series.values().all(VecDeque::is_empty).then_some(batches).ok_or_else(misfit)
 }

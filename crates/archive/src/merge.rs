@@ -35,7 +35,7 @@ impl<'a> Chain<'a> {
         coverage.add(&section.coverage);
         last.zip(section.order.as_ref()).is_some_and(|(last, next)| last.marks.last() == next.marks.first())
             && section.coverage.all().span().is_some_and(|span| span.0 == self.coverage.known_to())
-            && names_in(section).all(|(number, name)| self.names.get(&number).is_none_or(|known| *known == name))
+            && section.names().all(|(number, name)| self.names.get(&number).is_none_or(|known| *known == name))
             && coverage.is_bounded()
             && self.held + held_for(section) <= MOST_HELD
     }
@@ -43,13 +43,9 @@ impl<'a> Chain<'a> {
     fn take(&mut self, input @ (_, section): Input<'a>) {
         self.inputs.push(input);
         self.coverage.add(&section.coverage);
-        self.names.extend(names_in(section));
+        self.names.extend(section.names());
         self.held += held_for(section);
     }
-}
-
-fn names_in(section: &Section) -> impl Iterator<Item = (SensorNo, &String)> {
-    section.numbered().chain(section.rejected().iter().map(|it| (it.number, &it.name)))
 }
 
 fn held_for(section: &Section) -> u64 {

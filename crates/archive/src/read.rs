@@ -17,7 +17,7 @@ use object_store::path::Path;
 use crate::leads::Leads;
 use crate::names::{AHEAD, DAYS, HOURS, INCOMING, MOVES, Name, SENSORS, arrival, folder, name_of, owner, segment};
 use crate::readings::{BLOCKS_AHEAD, OrderSource, Source};
-use crate::section::{Block, Coverage, Part};
+use crate::section::{Block, Coverage, Part, Section};
 use crate::stays::{Arrivals, Stay};
 use crate::store::{REQUESTS, unless_gone};
 use crate::{Archive, Result};
@@ -388,14 +388,21 @@ impl Selection {
     }
 
     async fn open(&self, meta: &ObjectMeta, fetch_now: bool) -> Result<Opened> {
-        let ((sections, start), path) = (self.archive.get_index(meta).await?, &meta.location);
+        let is_wanted = |sensor: &&String| self.wanted.has_sensor(sensor);
+        let has_wanted = |it: &Block| self.touches(it.first, it.last) && it.sensors.iter().any(|it| is_wanted(&it));
+        let is_read = |section: &Section| {
+            let has_rejected =
+                section.rejected().iter().any(|it| self.touches(it.first, it.last) && is_wanted(&&it.name));
+            self.wanted.has_depot(&section.depot) && (has_rejected || section.blocks.iter().any(has_wanted))
+        };
+        let ((sections, start), path) = (self.archive.checked_index(meta, is_read).await?, &meta.location);
         let fetch = async |part: &Part| match part.within(&start) {
             // A copy, so that the rest of what was fetched is freed.
             Some(bytes) if fetch_now => Ok(Some(Bytes::copy_from_slice(&bytes))),
             None if fetch_now => self.archive.get_range(path, part.range()).await.map(Some),
             _ => Ok(None),
         };
-        let (mut opened, is_wanted) = (Opened::default(), |sensor: &&String| self.wanted.has_sensor(sensor));
+        let mut opened = Opened::default();
         for section in sections.into_iter().filter(|it| self.wanted.has_depot(&it.depot) && !it.is_forged) {
             let (depot, known_to) = (Arc::<str>::from(section.depot.as_str()), section.coverage.known_to());
             opened.named.extend(section.sensors().filter(is_wanted).map(|sensor| (segment(sensor), segment(&depot))));
@@ -403,7 +410,6 @@ impl Selection {
                 let wanted = block.sensors.iter().filter(is_wanted);
                 opened.reached.extend(wanted.map(|sensor| (segment(sensor), (known_to, block.first))));
             }
-            let has_wanted = |it: &Block| self.touches(it.first, it.last) && it.sensors.iter().any(|it| is_wanted(&it));
             let blocks = Vec::from_iter(section.blocks.iter().enumerate().filter(|(_, block)| has_wanted(block)));
             let rejected = section.rejected().iter().filter(|it| self.touches(it.first, it.last));
             let rejected = Vec::from_iter(rejected.map(|it| &it.name).filter(is_wanted));

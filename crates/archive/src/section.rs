@@ -84,6 +84,11 @@ impl Section {
         self.blocks.iter().flat_map(|block| &block.sensors).chain(self.rejected().iter().map(|it| &it.name))
     }
 
+    /// The same, each after its number in the log. Empty in format 1.
+    pub fn names(&self) -> impl Iterator<Item = (SensorNo, &String)> {
+        self.numbered().chain(self.rejected().iter().map(|it| (it.number, &it.name)))
+    }
+
     /// Each sensor that has readings, by its number in the log. Empty in format 1.
     pub fn numbered(&self) -> impl Iterator<Item = (SensorNo, &String)> {
         let keys = self.order.iter().flat_map(|order| &order.keys);
@@ -147,10 +152,13 @@ impl Block {
         is_by_time: bool,
     ) -> Result<impl Iterator<Item = Result<(usize, Vec<Point>)>> + use<>> {
         self.part.check(path, bytes)?;
-        let (path, sensors) = (path.clone(), self.sensors.len());
+        let (path, sensors, times) = (path.clone(), self.sensors.len(), self.first..=self.last);
         Ok(Decoder::new(bytes.to_vec()).map(move |run| {
             let run = run.ok().filter(|run| (run.key as usize) < sensors);
             let run = run.ok_or_else(|| damaged(&path, "a block cannot be decoded"))?;
+            if !run.points.iter().all(|point| times.contains(&point.time)) {
+                return Err(damaged(&path, "a block has other times than its index says"));
+            }
             // Readings are put in order one time after another, so all those of one time must fit in memory.
             if is_by_time && run.points.len() == LONGEST_RUN && run.points[0].time == run.points[LONGEST_RUN - 1].time {
                 return Err(damaged(&path, "it has too many readings with one time"));

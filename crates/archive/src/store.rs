@@ -20,6 +20,7 @@ use crate::names::Name;
 use crate::object::{Object, damaged, index_end, read_index};
 use crate::s3::Bucket;
 use crate::section::Section;
+use crate::signers::Checker;
 use crate::{Error, Result, compute, folder};
 
 /// Requests in flight at once. A store answers each in tens of milliseconds, however little is asked for.
@@ -67,6 +68,7 @@ pub struct Archive {
     bucket: Option<Arc<(Bucket, Path)>>,
     folder: Option<PathBuf>,
     lacks_ranges: Arc<AtomicBool>,
+    pub(crate) checker: Option<Arc<Checker>>,
 }
 
 impl Archive {
@@ -85,12 +87,18 @@ impl Archive {
         }
         let bucket = Bucket::new(location.0.host_str().unwrap_or_default(), variables)?;
         let (store, lacks_ranges) = Default::default();
-        Ok(Archive { store, bucket: Some(Arc::new((bucket, prefix))), folder: None, lacks_ranges })
+        Ok(Archive { store, bucket: Some(Arc::new((bucket, prefix))), folder: None, lacks_ranges, checker: None })
     }
 
     /// An archive in any store.
     pub fn in_store(store: Arc<dyn ObjectStore>) -> Archive {
-        Archive { store: Arc::new(store.into()), bucket: None, folder: None, lacks_ranges: Arc::default() }
+        Archive {
+            store: Arc::new(store.into()),
+            bucket: None,
+            folder: None,
+            lacks_ranges: Arc::default(),
+            checker: None,
+        }
     }
 
     async fn client(&self) -> Result<&Arc<dyn ObjectStore>> {

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
-use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use object_store::path::Path;
@@ -15,8 +14,9 @@ use crate::names::{
     ASIDE, DAYS, HOURS, INCOMING, LEAVING, MOVES, RECEIPTS, RETIRED, SENSORS, folder, marker, owner, segment,
 };
 use crate::object::{Object, damaged};
+use crate::omissions::Marks;
 use crate::section::Coverage;
-use crate::signers::{Signers, is_signed};
+use crate::signers::{self, Signers};
 use crate::store::unless_gone;
 use crate::{Archive, Error, Result, compute};
 
@@ -31,6 +31,7 @@ pub struct InquiryResult {
     pub readings: u64,
     pub depots: BTreeMap<String, Coverage>,
     pub problems: Vec<Problem>,
+    marks: BTreeMap<String, Marks>,
 }
 
 #[derive(Debug)]
@@ -47,20 +48,13 @@ pub enum Problem {
     SetAside(String),
     /// This object has records under the depot's name that it has not signed.
     Unsigned { name: String, depot: String },
+    /// The last records that the depot logged by this time have been taken out, though objects account for it.
+    Omitted { depot: String, by: i64 },
 }
 
 impl Archive {
     /// `expected` is how far each depot is said to be archived. It must have been learned before this is called.
     pub async fn verify(&self, expected: &BTreeMap<String, i64>) -> Result<InquiryResult> {
-        self.verify_with(expected, None).await
-    }
-
-    /// The same, and given `signers` it checks each depot's signatures too.
-    pub async fn verify_with(
-        &self,
-        expected: &BTreeMap<String, i64>,
-        signers: Option<Arc<dyn Signers>>,
-    ) -> Result<InquiryResult> {
         self.check_folder()?;
         let (mut findings, mut needed) = (InquiryResult::default(), BTreeSet::new());
         // A marker that is written from now on may be of a depot whose folders come too late to be read.
@@ -69,11 +63,15 @@ impl Archive {
             marked.iter().filter_map(|it| Some(it.location.filename()?.to_owned())).collect();
         // Hubs go on writing, so a later level may have readings that are newer than this look at an earlier one. Each
         // hole is therefore looked for again, and is real only if it is still there.
-        self.check_levels(None, signers, &mut findings, &mut needed).await?;
+        self.check_levels(None, &mut findings, &mut needed).await?;
+        for (checker, (depot, marks)) in self.checker.iter().cycle().zip(&findings.marks) {
+            let omissions = marks.omissions(checker.signers.unsigned_to(depot));
+            findings.problems.extend(omissions.map(|by| Problem::Omitted { depot: depot.clone(), by }));
+        }
         let holes = holes(&findings, expected);
         if !holes.is_empty() {
             let mut again = InquiryResult::default();
-            self.check_levels(Some(&holes), None, &mut again, &mut BTreeSet::new()).await?;
+            self.check_levels(Some(&holes), &mut again, &mut BTreeSet::new()).await?;
             again.depots.into_iter().for_each(|(depot, found)| findings.depots.entry(depot).or_default().add(&found));
         }
         for (depot, hole) in holes {
@@ -110,7 +108,6 @@ impl Archive {
     async fn check_levels(
         &self,
         holes: Option<&BTreeMap<String, Ranges>>,
-        signers: Option<Arc<dyn Signers>>,
         findings: &mut InquiryResult,
         needed: &mut BTreeSet<Path>,
     ) -> Result<()> {
@@ -127,8 +124,8 @@ impl Archive {
                 });
                 let checks = stream::iter(objects).map(async |(meta, _)| {
                     let object = self.get(&meta.location).await?;
-                    let signers = signers.clone();
-                    compute(move || check(object, level, signers.as_deref())).await
+                    let checker = self.checker.clone();
+                    compute(move || check(object, level, checker.as_ref().map(|it| &*it.signers))).await
                 });
                 let mut checks = pin!(checks.buffered(OBJECTS_AHEAD));
                 while let Some(outcome) = checks.next().await {
@@ -157,8 +154,9 @@ fn check(object: Object, level: &str, signers: Option<&dyn Signers>) -> Result<(
         if level != INCOMING && segment(&section.depot) != owner(&object.path) {
             return Err(damaged(&object.path, "it is in another depot's folder"));
         }
-        if !signers.map_or(Ok(true), |signers| is_signed(&object, section, signers))? {
-            unsigned.push(Problem::Unsigned { name: object.path.to_string(), depot: section.depot.clone() });
+        match signers.map_or(Ok(()), |signers| signers::check(&object, section, signers)) {
+            Err(Error::Unsigned { name, depot }) => unsigned.push(Problem::Unsigned { name, depot }),
+            outcome => outcome?,
         }
     }
     Ok((object, unsigned))
@@ -168,6 +166,7 @@ fn tally(object: &Object, level: &str, findings: &mut InquiryResult, needed: &mu
     (findings.objects, findings.bytes) = (findings.objects + 1, findings.bytes + object.bytes.len() as u64);
     for section in &object.sections {
         findings.depots.entry(section.depot.clone()).or_default().add(&section.coverage);
+        findings.marks.entry(section.depot.clone()).or_default().add(section);
         findings.readings += section.blocks.iter().map(|block| block.readings).sum::<u64>();
         needed.extend(section.sensors().filter(|_| level != INCOMING).map(|it| marker(it, &section.depot)));
     }

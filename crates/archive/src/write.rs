@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use tiertrack_query::{Reading, Record, SensorNo, Time};
+use tiertrack_query::{Names, Reading, Record, SensorNo, Time};
 use tiertrack_series::{MOST_STRETCHES, Moves, OrderWriter, Outline, Point, Ranges, Upload, readings_in};
 
 use crate::builder::{Blocks, Builder};
@@ -131,9 +131,16 @@ fn add(builder: &mut Builder, releases: &mut Vec<Path>, Upload { depot, sensors,
     let mut order = Order { fleets: piece.fleets.between(piece.after, piece.to), ..Order::default() };
     order.marks.extend(piece.marks.map(|marks| marks.0));
     let (mut series, mut outlines) = (vec![Vec::new(); sensors.len()], OrderWriter::default());
-    let mut rejected = BTreeMap::new();
+    let (mut rejected, mut names) = (BTreeMap::new(), Names::default());
     for batch in batches.iter().filter(|batch| !batch.is_empty()) {
-        outlines.push(Outline::of(batch)).ok()?;
+        let mut outline = Outline::of(batch);
+        if let Some(Record::Proof(proof)) = outline.others.last_mut() {
+            if names.hash != proof.names.hash {
+                names = proof.names.spelled_out(sensors);
+            }
+            proof.names = names.clone();
+        }
+        outlines.push(outline).ok()?;
         for Reading { sensor, time, value } in readings_in(batch) {
             series.get_mut(usize::from(sensor))?.push(Point { time, value });
         }

@@ -1,13 +1,16 @@
 //! Signing what goes to the hubs, and judging what comes back by who signed it.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
 
 use tiertrack_protocol::authorship::{Authorship, sign_records};
-use tiertrack_protocol::signing::Notary;
-use tiertrack_query::{Batch, Doubt, Extract, Log, Record, Stretch, Time};
+use tiertrack_query::{Base, Batch, Doubt, Extract, Log, NameDigest, Names, Record, SensorNo, Stretch, Time};
 use tiertrack_records::proof::{Chain, runs, strip};
 
 use super::Depot;
+use super::numbering::Numbering;
+use super::snapshots::Snapshots;
 use super::supply::Purpose;
 
 #[derive(Default)]
@@ -15,21 +18,30 @@ pub(super) struct Signer {
     /// That of the reports is under `None`.
     chains: BTreeMap<Option<Purpose>, Chain>,
     signed: u64,
+    /// The digests of the sensors' names, and what they were worked out from.
+    sensors: (Arc<[NameDigest]>, Arc<Numbering>),
     /// The log times up to which the roots, and an operator, say that copies need no signature.
     pub unsigned_to: Option<Time>,
     believed_to: Option<Time>,
 }
 
-impl Signer {
-    pub fn sign(&mut self, notary: &dyn Notary, boot: u64, purpose: Option<Purpose>, records: &mut Extract) {
+impl<L: Log> Depot<L> {
+    pub(super) fn sign(&mut self, purpose: Option<Purpose>, records: &mut Extract) {
+        let Depot { signer, numbering, .. } = self;
+        if !Arc::ptr_eq(&signer.sensors.1, numbering) {
+            // A hub knows no name for a sensor that the catalog lacks.
+            let sensors = numbering.layout.sensors.iter().zip(0..=SensorNo::MAX);
+            let names = sensors.map(|(sensor, no)| numbering.at_root(no).map_or("", |_| &sensor.name));
+            signer.sensors = (names.map(Names::digest).collect(), numbering.clone());
+        }
+        let chain = signer.chains.entry(purpose).or_default();
+        chain.name(&signer.sensors.0);
         for stretch in &mut records.stretches {
-            self.signed += 1;
-            sign_records(notary, self.chains.entry(purpose).or_default(), boot.wrapping_add(self.signed), stretch);
+            signer.signed += 1;
+            sign_records(&*self.notary, chain, self.boot.wrapping_add(signer.signed), stretch);
         }
     }
-}
 
-impl<L: Log> Depot<L> {
     /// Has it take copies up to this log time for its own, though it cannot know their signatures.
     pub fn believing_unsigned_to(mut self, time: Option<Time>) -> Depot<L> {
         self.signer.believed_to = time;
@@ -39,6 +51,16 @@ impl<L: Log> Depot<L> {
     pub(super) fn authorship(&self) -> Authorship {
         let unsigned_to = self.signer.unsigned_to.max(self.signer.believed_to).unwrap_or(-1);
         Authorship { notary: self.notary.clone(), depot: self.notary.name(), unsigned_to }
+    }
+
+    /// The older totals that a rebuild took in their place may lack a query whose past nobody holds. Returns whether there were any.
+    pub(super) fn fall_back_on_doubted_totals(&mut self) -> io::Result<bool> {
+        let base = self.fetcher.doubted.as_ref().and_then(|it| Base::from_bytes(&it.bytes));
+        let Some(Base { time, totals: Some(totals), .. }) = base else { return Ok(false) };
+        tracing::warn!(time, "starting from totals that a revoked key has signed, since the log before them is gone");
+        self.log.save_totals(time, &totals)?;
+        (self.snapshots, self.fetcher.doubted) = (Snapshots::load(&self.log), None);
+        Ok(true)
     }
 
     /// Records that hubs hold off this log. Those under a revoked key may be a lost machine's last, or a thief's. Only an operator

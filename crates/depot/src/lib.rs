@@ -402,8 +402,14 @@ impl<L: Log> Depot<L> {
         }
         self.upload_if_due(now.mono);
         self.answer_inquiry(now.mono);
-        let fetch_at =
-            self.fetcher.tend(now.mono, (&self.log, self.session.is_some()), &mut self.parents, &mut self.out);
+        let draw_nonce = || self.trust.draw_nonce(&*self.notary, self.boot);
+        let fetch_at = self.fetcher.tend(
+            now.mono,
+            (&self.log, self.session.is_some()),
+            draw_nonce,
+            &mut self.parents,
+            &mut self.out,
+        );
         let supply_at = self.supply_if_due(now.mono);
         self.follow_cuts(now);
         if let Err(error) = self.snapshots.save_if_due(&mut self.log, self.confirmed) {

@@ -124,7 +124,7 @@ impl<L: Log> Depot<L> {
                     self.close_faulty(now.mono, conn, why);
                 }
             }
-            HubToDepot::Excused(hubs) if self.parents.active() == Some(conn) => self.fetcher.excuse(hubs),
+            HubToDepot::Excused(excuse) if self.parents.active() == Some(conn) => self.fetcher.excuse(excuse),
             HubToDepot::Excused(_) => {}
             HubToDepot::MoreCopies => self.fetcher.more_in_reach(conn),
             HubToDepot::WantForArchive(wanted) => self.supplier.ask(now.mono, (conn, Purpose::Archive), wanted),

@@ -61,6 +61,8 @@ impl<L: Log> Depot<L> {
                 Err(error) if is_gone(&error) => {
                     if gap_in(&error, &self.log).is_some_and(|gap| self.may_get_back(gap, held.welcome.cursor)) {
                         return Ok(false);
+                    } else if self.fall_back_on_doubted_totals()? {
+                        return self.try_to_answer(now, held);
                     }
                 }
                 outcome => return outcome.map(|()| true),
@@ -79,6 +81,7 @@ impl<L: Log> Depot<L> {
         if self.standing.is_offering() {
             return Ok(Fit::NotYet);
         }
+        self.fetcher.revoked = self.config().map(|config| config.revoked.clone()).unwrap_or_default();
         self.holes.boot_ends.clone_from(&welcome.boot_ends);
         self.forget_other_sequel(Some(cursor));
         let is_inside = |gap: &Gap| gap.after < cursor.time && cursor.is_at_break();

@@ -84,12 +84,12 @@ impl<L: Log> Depot<L> {
         let mut report = report?;
         // Damage that this meets is dealt with when the hub asks for those records.
         report.records = self.supplier.for_report(&self.log, (from, report.cursor), is_first).unwrap_or_default();
+        self.snapshots.keep(&session.evaluator, session.cursor);
         match &mut report.records {
-            Some(records) => self.signer.sign(&*self.notary, self.boot, None, records),
+            Some(records) => self.sign(None, records),
             None => self.log.harden(),
         }
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
-        self.snapshots.keep(&session.evaluator, session.cursor);
         self.begin_rest(now.mono);
         self.fault = None;
         report.lost = lost_between(&self.log.tip().facts, from.time, report.cursor.time);

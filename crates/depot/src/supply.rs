@@ -163,16 +163,16 @@ impl<L: Log> Depot<L> {
         supplier.measure(conn);
         match supplier.answer(&self.log, purpose, wanted) {
             Ok(mut supplied) => {
-                self.signer.sign(&*self.notary, self.boot, Some(purpose), &mut supplied.records);
                 supplier.asked.remove(&(conn, purpose));
                 supplier.passed_over = gaps_of(&self.log);
                 supplier.piece = (supplied.records.to < wanted.to).then_some((mono, supplied.records.to));
                 supplier.next_at = mono + CHUNK_EVERY;
+                self.sign(Some(purpose), &mut supplied.records);
                 let message = match purpose {
                     Purpose::Archive => DepotToHub::ForArchive(supplied),
                     Purpose::Copy => DepotToHub::Records(supplied.records),
                 };
-                parents.send(mono, conn, message, &mut self.out);
+                self.parents.send(mono, conn, message, &mut self.out);
             }
             Err(error) => {
                 supplier.next_at = mono + PIECE_RETRY;

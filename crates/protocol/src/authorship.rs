@@ -40,6 +40,11 @@ fn parts_of(totals: &Totals) -> Option<(&[u8], Signature)> {
     Some((signed, postcard::from_bytes(signature).ok()?))
 }
 
+/// The serial of the key that they say they are signed with.
+pub fn signer_of(totals: &Totals) -> Option<u64> {
+    parts_of(totals).map(|(_, signature)| signature.serial)
+}
+
 /// Tells what one depot has made from what others say that it has.
 pub struct Authorship {
     pub notary: Arc<dyn Notary>,
@@ -54,13 +59,17 @@ impl Authorship {
     }
 
     pub fn has_made_run(&self, run: &Run) -> bool {
+        self.needs_no_signature(run) || self.has_signed_run(run)
+    }
+
+    pub fn needs_no_signature(&self, run: &Run) -> bool {
         let latest = self.unsigned_to.saturating_add(READING_AHEAD.as_millis());
         let is_old = |batch: &Batch| batch.logged_at <= self.unsigned_to && batch.counted().all(|it| it.time <= latest);
         run.batches.iter().all(is_old)
-            || run
-                .proof
-                .zip(run.signed_hash())
-                .is_some_and(|it| self.has_signed(RECORDS, &hash_of(&it.1), &it.0.signature))
+    }
+
+    pub fn has_signed_run(&self, run: &Run) -> bool {
+        run.proof.zip(run.signed_hash()).is_some_and(|it| self.has_signed(RECORDS, &hash_of(&it.1), &it.0.signature))
     }
 
     pub fn has_saved(&self, totals: &Totals) -> bool {

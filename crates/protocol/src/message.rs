@@ -236,7 +236,7 @@ pub enum HubToDepot {
     /// Answers [`DepotToHub::WantWarrant`]. A heartbeat follows.
     Warrant(Arc<Warrant>),
     /// As in [`RootToHub::Excused`].
-    Excused(Vec<String>),
+    Excused(crate::fetch::Excuse),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -596,8 +596,8 @@ pub enum RootToHub {
     Drain(Box<Drain>),
     /// The root does not hear this hub, and knows of no other for these members. They must look for one.
     Stranded(Vec<DepotId>),
-    /// Each of these depots may do without what those hubs hold of its log, until it next reports.
-    Excused(Vec<(String, Vec<String>)>),
+    /// Answers [`HubToRoot::Awaiting`], each after its depot.
+    Excused(Vec<(String, crate::fetch::Excuse)>),
     /// These depots need no place at this hub after all. It is too late for any that have been welcomed.
     Withdrawn(std::collections::BTreeSet<String>),
     /// Follows a sync: the home of these members, whose address has changed at some time. The hub may have missed that.

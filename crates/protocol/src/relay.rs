@@ -11,6 +11,8 @@ use tiertrack_series::{Decoder, Encoder};
 use crate::claims::{self, Claims};
 use crate::lists::{ListDifference, ListDigests};
 use crate::notes::DepotNote;
+use crate::signing::{Author, Hash, Notary, Purpose, Signature, hash_of, is_of_usual_size};
+use crate::validate::LONGEST_NAME;
 use crate::{Cursor, END_OF_TIME};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,6 +53,83 @@ pub enum Body {
     /// Asks the root to [revive](tiertrack_query::Catalog::revive) these sensors. A new config is the answer, unless it cannot.
     Revive(Vec<(SensorNo, Time)>),
     CannotRevive,
+    /// How a depot sends any body that [needs it](Body::needs_signature).
+    Signed(Box<Signed>),
+}
+
+/// A depot's own word, which its hub can only pass on, repeat or hold back.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Signed {
+    pub depot: String,
+    pub word: DepotWord,
+    pub signature: Signature,
+}
+
+/// Each stands for the [`Body`] of the same name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DepotWord {
+    Note(Box<DepotNote>),
+    Claim(Claims),
+}
+
+impl From<DepotWord> for Body {
+    fn from(word: DepotWord) -> Body {
+        match word {
+            DepotWord::Note(note) => Body::Note(note),
+            DepotWord::Claim(claims) => Body::Claim(claims),
+        }
+    }
+}
+
+impl Body {
+    /// A note and a claim leave something behind for good. So does a pass, but a tight budget cannot afford to sign those.
+    pub fn needs_signature(&self) -> bool {
+        matches!(self, Body::Note(_) | Body::Claim(_))
+    }
+
+    /// In bytes, roughly.
+    fn size(&self) -> usize {
+        match self {
+            Body::Check(_, parcel) | Body::Pass(parcel) | Body::Passed(parcel, _) => parcel.size(),
+            Body::WantApplied(_) | Body::Applied(..) => size_of::<(Version, Time)>(),
+            Body::Reply(runs) => runs.len(),
+            Body::Revive(sensors) => size_of_val(&sensors[..]),
+            Body::CannotRevive => 0,
+            Body::Claim(all) | Body::Claims(all) => all.iter().map(claims::size).sum(),
+            Body::WantClaims { after } => after.len(),
+            Body::Compare(digests) => 20 * (1 + digests.parts.len()),
+            // It only ever comes down, and one that a depot sends is too large to pass on.
+            Body::Listed(_) => Parcel::MOST_BYTES + 1,
+            // The very longest goes alone.
+            Body::Note(note) => note.size().min(Parcel::MOST_BYTES),
+            // A signature may make it go alone, but never keeps it from going.
+            Body::Signed(signed) => {
+                let bare = Body::from(signed.word.clone()).size();
+                let most = if bare <= Parcel::SMALL_BYTES { Parcel::SMALL_BYTES } else { Parcel::MOST_BYTES.max(bare) };
+                most.min(bare + signed.signature.signer.len() + signed.signature.bytes.len())
+            }
+        }
+    }
+
+    fn is_bounded(&self) -> bool {
+        match self {
+            Body::Note(note) => note.is_sound(),
+            Body::Signed(signed) => {
+                signed.depot.len() <= LONGEST_NAME
+                    && is_of_usual_size(&signed.signature)
+                    && Body::from(signed.word.clone()).is_bounded()
+            }
+            _ => self.size() <= Parcel::MOST_BYTES,
+        }
+    }
+}
+
+impl Signed {
+    const PURPOSE: Purpose = Purpose("relayed 1");
+
+    fn hash(peer: DepotId, id: u64, word: &DepotWord) -> Hash {
+        hash_of(&(peer, id, word))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,26 +180,35 @@ impl Relayed {
         matches!(self.body, Body::Reply(_) | Body::Claims(_) | Body::Listed(_) | Body::Applied(..) | Body::CannotRevive)
     }
 
+    pub fn is_note(&self) -> bool {
+        matches!(&self.body, Body::Signed(signed) if matches!(signed.word, DepotWord::Note(_)))
+    }
+
+    /// As it leaves its depot.
+    pub fn signed_by(self, depot: &dyn Notary) -> Relayed {
+        let word = match self.body {
+            Body::Note(note) => DepotWord::Note(note),
+            Body::Claim(claims) => DepotWord::Claim(claims),
+            _ => return self,
+        };
+        let signature = depot.sign(Signed::PURPOSE, &Signed::hash(self.peer, self.id, &word));
+        Relayed { body: Body::Signed(Signed { depot: depot.name(), word, signature }.into()), ..self }
+    }
+
+    /// Whether it needs no signature, or has that of the depot which it names. That key may have been revoked.
+    pub fn is_authentic(&self, notary: &dyn Notary) -> bool {
+        let Body::Signed(signed) = &self.body else { return !self.body.needs_signature() };
+        let hash = Signed::hash(self.peer, self.id, &signed.word);
+        notary.has_signed(Author::Depot(&signed.depot), Signed::PURPOSE, &hash, &signed.signature)
+    }
+
     /// In bytes, roughly.
     pub fn size(&self) -> usize {
-        match &self.body {
-            Body::Check(_, parcel) | Body::Pass(parcel) | Body::Passed(parcel, _) => parcel.size(),
-            Body::WantApplied(_) | Body::Applied(..) => size_of::<(Version, Time)>(),
-            Body::Reply(runs) => runs.len(),
-            Body::Revive(sensors) => size_of_val(&sensors[..]),
-            Body::CannotRevive => 0,
-            Body::Claim(all) | Body::Claims(all) => all.iter().map(claims::size).sum(),
-            Body::WantClaims { after } => after.len(),
-            Body::Compare(digests) => 20 * (1 + digests.parts.len()),
-            // It only ever comes down, and one that a depot sends is too large to pass on.
-            Body::Listed(_) => Parcel::MOST_BYTES + 1,
-            // The very longest goes alone.
-            Body::Note(note) => note.size().min(Parcel::MOST_BYTES),
-        }
+        self.body.size()
     }
 
     pub fn is_bounded(&self) -> bool {
-        if let Body::Note(note) = &self.body { note.is_sound() } else { self.size() <= Parcel::MOST_BYTES }
+        self.body.is_bounded()
     }
 }
 

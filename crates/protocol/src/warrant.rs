@@ -9,7 +9,7 @@ use tiertrack_query::{Branch, Time};
 use crate::inquiry::Question;
 use crate::message::ProcessId;
 use crate::relay::Relayed;
-use crate::signing::{Author, Hash, Notary, Purpose, Signature, hash_of};
+use crate::signing::{Author, Hash, Notary, Purpose, Signature, hash_of, is_of_usual_size};
 
 /// A number that a depot has drawn, and that no hub could have foreseen.
 pub type Nonce = u64;
@@ -70,8 +70,6 @@ pub struct Lead {
 
 impl Lead {
     const PURPOSE: Purpose = Purpose("lead 1");
-    /// More than any certificate takes, with its issuer's.
-    const LONGEST_SIGNER: usize = 1024;
 
     pub fn new(time: Time, depot: &dyn Notary) -> Lead {
         Lead { time, signature: depot.sign(Lead::PURPOSE, &hash_of(&time)) }
@@ -79,7 +77,7 @@ impl Lead {
 
     pub fn is_from(&self, depot: &str, notary: &dyn Notary) -> bool {
         crate::validate::is_time(self.time)
-            && self.signature.signer.len() <= Lead::LONGEST_SIGNER
+            && is_of_usual_size(&self.signature)
             && notary.has_signed(Author::Depot(depot), Lead::PURPOSE, &hash_of(&self.time), &self.signature)
     }
 }
@@ -90,6 +88,7 @@ pub enum Word<'a> {
     Warrant(&'a Terms),
     Order { process: ProcessId, id: u64, question: Question, time: Time },
     Relayed(&'a Relayed),
+    Excuse { hubs: &'a [String], nonce: Nonce },
 }
 
 impl Word<'_> {

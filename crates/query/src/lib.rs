@@ -94,7 +94,7 @@ pub use past::{Filled, Unfilled, When};
 pub use pending::*;
 pub use predicate::*;
 pub use profile::*;
-pub use proof::{CutOff, Proof, ShortHash, Signature};
+pub use proof::{CutOff, NameDigest, Names, Proof, ShortHash, Signature};
 pub use query::*;
 pub use ranking::*;
 pub use record::*;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Record};
+use crate::{Batch, Record, SensorNo, hash_of};
 
 /// The first half of a SHA-256. To forge a record takes a second preimage.
 pub type ShortHash = [u8; 16];
@@ -32,7 +32,42 @@ pub struct Proof {
     /// What has been cut off the first link's start, and off the chain's end.
     pub before: CutOff,
     pub after: CutOff,
+    pub names: Names,
     pub signature: Signature,
+}
+
+/// The start of the SHA-256 of a sensor's name.
+pub type NameDigest = [u8; 8];
+
+/// Which sensors a proof's records are of, since those have only numbers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Names {
+    /// It speaks for the numbers below this.
+    pub count: u32,
+    /// Of their digests. It is signed with the records.
+    pub hash: ShortHash,
+    /// Empty outside the archive. Nodes know the names, and its readers do not.
+    pub digests: Arc<[NameDigest]>,
+}
+
+impl Names {
+    pub fn digest(name: &str) -> NameDigest {
+        *hash_of(&name).first_chunk().expect("it has 32 bytes")
+    }
+
+    pub fn of(digests: &[NameDigest]) -> Names {
+        let hash = *hash_of(&digests).first_chunk().expect("it has 32 bytes");
+        Names { count: digests.len() as u32, hash, digests: Arc::default() }
+    }
+
+    /// With the digests of these names, which are by number.
+    pub fn spelled_out(&self, names: &[String]) -> Names {
+        Names { digests: names.iter().take(self.count as usize).map(|name| Names::digest(name)).collect(), ..*self }
+    }
+
+    pub fn has_true_digests(&self) -> bool {
+        Names::of(&self.digests).hash == self.hash
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +93,16 @@ impl Proof {
 impl Batch {
     pub fn proof(&self) -> Option<&Proof> {
         Proof::ending(&self.others)
+    }
+
+    /// The number of each sensor that it has a reading of, whether that counts or not.
+    pub fn sensors(&self) -> impl Iterator<Item = SensorNo> {
+        let others = self.others.iter().filter_map(|record| match *record {
+            Record::Late { reading, .. } | Record::Pending { reading, .. } => Some(reading.sensor),
+            Record::Rejected { sensor, .. } => Some(sensor),
+            _ => None,
+        });
+        self.readings.iter().map(|reading| reading.sensor).chain(others)
     }
 
     pub fn set_proof(&mut self, proof: Option<Proof>) {

@@ -87,6 +87,15 @@ pub struct Upload {
     pub piece: Piece,
 }
 
+impl Upload {
+    /// Whether each of its proofs is for the names that it has.
+    pub fn has_signed_names(&self) -> bool {
+        let mut names = Vec::from_iter(self.piece.batches.iter().filter_map(Batch::proof).map(|proof| &proof.names));
+        names.dedup();
+        names.iter().all(|names| names.spelled_out(&self.sensors).has_true_digests())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

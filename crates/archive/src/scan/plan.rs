@@ -19,7 +19,7 @@ use crate::fleet::described_by;
 use crate::leads::Leads;
 use crate::names::{AHEAD, DAYS, HOURS, INCOMING, Name, name_of, owner, segment};
 use crate::readings::{OrderSource, Source};
-use crate::section::Coverage;
+use crate::section::{Coverage, Section};
 use crate::stays::{Ends, left_after};
 use crate::store::{REQUESTS, unless_gone};
 use crate::{Archive, Life, LoggedVersions, Result, Shortfall, StoredVersions, Subject, compute};
@@ -195,7 +195,8 @@ impl<'a> Planner<'a> {
         is_needed: &dyn Fn(&str) -> bool,
     ) -> Result<Vec<Opened>> {
         let open = async |meta: &ObjectMeta| {
-            let ((mut sections, mut bytes), path) = (self.archive.get_index(meta).await?, &meta.location);
+            let is_read = |section: &Section| is_needed(&section.depot) && !section.blocks.is_empty();
+            let ((mut sections, mut bytes), path) = (self.archive.checked_index(meta, is_read).await?, &meta.location);
             sections.iter().for_each(|section| self.logged.borrow_mut().add_section(section, &self.period));
             sections.retain(|section| !section.is_forged && is_needed(&section.depot));
             if may_vanish && !sections.is_empty() && (bytes.len() as u64) < meta.size {

@@ -468,19 +468,3 @@ async fn a_later_loss_casts_no_doubt_on_a_period_that_its_sensor_had_read_past()
     assert!(doubts(&archive, 0..2).await.lost_if_late.is_empty());
     assert!(!doubts(&archive, 0..3).await.lost_if_late.is_empty());
 }
-
-#[tokio::test]
-#[should_panic(expected = "a forgery passes")]
-async fn known_issue_any_hub_can_replace_any_depots_record() {
-    let folder = tempfile::tempdir().unwrap();
-    let archive = in_folder(folder.path());
-    archive.store("h1", vec![upload("d1", &["a"], 0..2)]).await.unwrap();
-    let truth = crate::record(&archive, "a").await.unwrap();
-
-    crate::files(folder.path()).into_iter().for_each(|file| std::fs::remove_file(file).unwrap());
-    let mut forgery = upload("d1", &["b"], 0..2);
-    forgery.sensors = ["a".into()].into();
-    archive.store("h2", vec![forgery]).await.unwrap();
-    let is_noticed = !crate::problems(&archive, &[("d1", START + 2 * HOUR)]).await.is_empty();
-    assert!(is_noticed || crate::record(&archive, "a").await.unwrap() == truth, "a forgery passes");
-}

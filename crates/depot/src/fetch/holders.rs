@@ -5,11 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use tiertrack_protocol::fetch::Awaited;
+use tiertrack_protocol::fetch::{Awaited, Excuse};
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::DepotToHub;
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{AWAITING_EVERY, FETCH_ELSEWHERE, REDIAL_EVERY};
+use tiertrack_protocol::warrant::Nonce;
 
 use crate::parents::Parents;
 
@@ -20,6 +21,8 @@ pub(super) struct Holders {
     dial_at: Mono,
     /// `None` until any has been awaited.
     tell_at: Option<Mono>,
+    /// What an excuse must have. `None` until the root has been told.
+    nonce: Option<Nonce>,
 }
 
 impl Holders {
@@ -29,12 +32,19 @@ impl Holders {
         hubs.filter(|&hub| is_in_doubt(hub) && !self.excused.contains(hub)).map(str::to_owned).collect()
     }
 
-    pub fn excuse(&mut self, hubs: Vec<String>) {
-        self.excused.extend(hubs.into_iter().filter(|hub| self.awaited.contains(hub)));
+    pub fn excuse(&mut self, Excuse { hubs, nonce, .. }: Excuse) {
+        self.excused.extend(hubs.into_iter().filter(|hub| self.nonce == Some(nonce) && self.awaited.contains(hub)));
     }
 
     /// Returns whether it has told the root.
-    pub fn tend(&mut self, mono: Mono, awaited: Awaited, parents: &mut Parents, out: &mut Outbox) -> bool {
+    pub fn tend(
+        &mut self,
+        mono: Mono,
+        awaited: Awaited,
+        draw_nonce: impl FnOnce() -> Nonce,
+        parents: &mut Parents,
+        out: &mut Outbox,
+    ) -> bool {
         self.awaited = awaited.hubs;
         if self.awaited.is_empty() {
             self.tell_at.take_if(|at| mono >= *at);
@@ -51,7 +61,8 @@ impl Holders {
         tracing::warn!(hubs = ?self.awaited, "waiting for hubs that may hold this depot's log");
         self.tell_at = Some(mono + AWAITING_EVERY);
         let hubs = self.awaited.iter().take(Awaited::MOST_HUBS).cloned().collect();
-        parents.send(mono, conn, DepotToHub::Awaiting(Awaited { hubs, ..awaited }), out);
+        let nonce = *self.nonce.get_or_insert_with(draw_nonce);
+        parents.send(mono, conn, DepotToHub::Awaiting(Awaited { hubs, nonce, ..awaited }), out);
         true
     }
 }

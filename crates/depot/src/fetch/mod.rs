@@ -13,16 +13,18 @@ mod strays;
 mod tries;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::authorship::Authorship;
-use tiertrack_protocol::fetch::{Awaited, Walk};
+use tiertrack_protocol::fetch::{Awaited, Excuse, Walk};
 pub use tiertrack_protocol::fetch::{Fetched, Hole, Want};
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{DepotToHub, Fetch};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{CHUNK_EVERY, DIAL_EVERY, FETCH_ELSEWHERE, HOLE_AFTER, REDIAL_EVERY};
 use tiertrack_protocol::validate::{Fault, check_answer};
+use tiertrack_protocol::warrant::Nonce;
 use tiertrack_query::{Log, Stretch, Time};
 pub use tiertrack_records::fetch::Totals;
 use tiertrack_records::fetch::{Answer, End};
@@ -64,11 +66,17 @@ pub struct Fetcher {
     has_news: bool,
     /// When a fetch last waited out a hole, if that was just now. One welcome can need several, and their waits must not add up.
     waited_at: Option<Mono>,
+    /// As in the depot's config.
+    pub(super) revoked: Arc<[u64]>,
+    /// The totals that the last rebuild passed over, since their key is revoked.
+    pub(super) doubted: Option<Totals>,
 }
 
 impl Fetcher {
     pub fn start(&mut self, want: Want) -> FetchId {
-        self.run(Walk::new(want))
+        // Only a rebuild takes values from the totals that it ends at.
+        let revoked = if let Want::Rebuild { .. } = want { self.revoked.clone() } else { Arc::default() };
+        self.run(Walk::new(want).doubting(revoked))
     }
 
     /// For what is not worth waiting for. It does without a piece as soon as every hub in reach lacks it.
@@ -106,8 +114,8 @@ impl Fetcher {
         self.has_told_of_wait
     }
 
-    pub(super) fn excuse(&mut self, hubs: Vec<String>) {
-        self.holders.excuse(hubs);
+    pub(super) fn excuse(&mut self, excuse: Excuse) {
+        self.holders.excuse(excuse);
     }
 
     /// Asks every link where the logs in its reach end. The archive is asked for those after this log time. If it `insists`, so is every
@@ -209,8 +217,10 @@ impl Fetcher {
 
     fn finish(&mut self, log: &dyn Log) {
         self.running.values_mut().for_each(|(walk, _)| walk.begin(log));
-        let finished = self.running.extract_if(.., |_, (walk, _)| walk.ask().is_none());
-        self.done.extend(finished.map(|(id, (walk, _))| (id, walk.into_fetched())));
+        for (id, (walk, _)) in self.running.extract_if(.., |_, (walk, _)| walk.ask().is_none()) {
+            self.doubted = walk.doubted().cloned().or(self.doubted.take());
+            self.done.insert(id, walk.into_fetched());
+        }
     }
 
     /// Asks what is due. Strays are looked for only while the log `fits` the root's cursor. Returns when to call again.
@@ -218,6 +228,7 @@ impl Fetcher {
         &mut self,
         mono: Mono,
         (log, fits): (&dyn Log, bool),
+        draw_nonce: impl FnOnce() -> Nonce,
         parents: &mut Parents,
         out: &mut Outbox,
     ) -> Mono {
@@ -264,9 +275,9 @@ impl Fetcher {
         let ask_at = self.ask_if_due(mono, (&links, fits || self.for_ends.is_some()), parents, out);
         let is_idle = self.running.is_empty() && self.for_ends.is_none();
         if fits {
-            self.holders = Holders::default();
+            (self.holders, self.doubted) = (Holders::default(), None);
         }
-        let has_told = !fits && self.holders.tend(mono, self.all_awaited(parents), parents, out);
+        let has_told = !fits && self.holders.tend(mono, self.all_awaited(parents), draw_nonce, parents, out);
         self.has_told_of_wait = (self.has_told_of_wait || has_told) && !is_idle && !fits;
         let check_at = if is_idle || links.is_empty() { Mono::NEVER } else { mono + DIAL_EVERY };
         if has_results || has_strays { mono } else { ask_at.min(check_at).min(dial_at).min(retry_at) }
@@ -275,7 +286,7 @@ impl Fetcher {
     fn all_awaited(&self, parents: &Parents) -> Awaited {
         let for_pieces = BTreeSet::from_iter(self.running.values().flat_map(|(_, tries)| tries.awaited.clone()));
         let lacks_log = !for_pieces.is_empty() || self.ends_reach == NEAREST;
-        Awaited { hubs: &for_pieces | &self.awaited_for_ends(parents), lacks_log }
+        Awaited { hubs: &for_pieces | &self.awaited_for_ends(parents), lacks_log, ..Awaited::default() }
     }
 
     fn ask_if_due(

@@ -188,7 +188,9 @@ impl Notes {
                 depot.note_replies.insert(id, None);
                 let logged_to = earlier.map(|it| it.logged_to).or(depot.log.last_time()).unwrap_or(0);
                 let note = DepotNote { listed_to: kept.note.listed_to.max(logged_to), ..kept.note.clone() };
-                let message = DepotToHub::Relayed(Relayed { peer: 0, id, body: Body::Note(note.into()) });
+                let message = DepotToHub::Relayed(
+                    Relayed { peer: 0, id, body: Body::Note(note.into()) }.signed_by(&*depot.notary),
+                );
                 depot.parents.send(mono, conn, message, &mut depot.out);
                 self.attempts
                     .insert(key, Attempt { awaited: Some(id), again_at: mono + RELAY_TIMEOUT, failures, logged_to });

@@ -61,6 +61,7 @@ impl<L: Log> Depot<L> {
             Body::Pass(_)
             | Body::Note(_)
             | Body::Claim(_)
+            | Body::Signed(_)
             | Body::WantClaims { .. }
             | Body::Compare(_)
             | Body::Listed(_) => Ok(()),
@@ -182,7 +183,7 @@ impl<L: Log> Depot<L> {
 
     pub(crate) fn send_relayed(&mut self, mono: Mono, message: Relayed) {
         if let Some(session) = &self.session {
-            self.parents.send(mono, session.conn, DepotToHub::Relayed(message), &mut self.out);
+            self.parents.send(mono, session.conn, DepotToHub::Relayed(message.signed_by(&*self.notary)), &mut self.out);
         }
     }
 }

@@ -14,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 
 use tiertrack_protocol::message::{DepotToHub, HubToDepot, ProcessId};
-use tiertrack_protocol::signing::{Author, Purpose, Signature, hash_of};
+use tiertrack_protocol::signing::{Author, Notary, Purpose, Signature, hash_of};
 use tiertrack_protocol::time::{ClockOffset, Mono};
 use tiertrack_protocol::timing::{GIVE_UP, ROOT_TIME_DELAY};
 use tiertrack_protocol::warrant::{Edition, Nonce, Warrant, Word};
@@ -65,6 +65,12 @@ impl Trust {
             obeyed,
         }
     }
+
+    pub fn draw_nonce(&mut self, key: &dyn Notary, boot: u64) -> Nonce {
+        self.nonces_drawn += 1;
+        let secret = key.sign(NONCE, &hash_of(&(boot, self.nonces_drawn)));
+        Nonce::from_le_bytes(*hash_of(&secret.bytes).first_chunk().expect("it has 32 bytes"))
+    }
 }
 
 /// Whether it begins or ends a session, and so must not pass another that does.
@@ -108,9 +114,7 @@ impl<L: Log> Depot<L> {
         let doubt = match self.trust.doubts.remove(&conn) {
             Some(doubt) if mono - doubt.asked_at <= ROOT_TIME_DELAY => doubt,
             earlier => {
-                self.trust.nonces_drawn += 1;
-                let secret = self.notary.sign(NONCE, &hash_of(&(self.boot, self.trust.nonces_drawn)));
-                let nonce = Nonce::from_le_bytes(*hash_of(&secret.bytes).first_chunk().expect("it has 32 bytes"));
+                let nonce = self.trust.draw_nonce(&*self.notary, self.boot);
                 self.parents.send(mono, conn, DepotToHub::WantWarrant(nonce), &mut self.out);
                 let waiting = earlier.map(|it| it.waiting).unwrap_or_default();
                 Doubt { nonce, asked_at: mono, edition: self.trust.edition, waiting }

@@ -1,4 +1,4 @@
-//! Whether the roots stand behind a word that settles pending readings or brings new ones.
+//! Whether the roots stand behind a word that settles pending readings, brings new ones, or ends a wait for them.
 
 use tiertrack_protocol::inquiry::Question;
 use tiertrack_protocol::message::HubToDepot;
@@ -25,6 +25,7 @@ impl<L: Log> Depot<L> {
             // A reply has the id of its question, and a reading counts once however often it is passed on.
             HubToDepot::Relayed(relayed, Some(signature)) => self.is_from_a_root(Word::Relayed(relayed), signature),
             HubToDepot::Relayed(relayed, None) => relayed.body == Body::Reply(Vec::new()),
+            HubToDepot::Excused(excuse) => self.is_from_a_root(excuse.word(), &excuse.signature),
             _ => true,
         }
     }

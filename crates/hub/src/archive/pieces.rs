@@ -203,6 +203,10 @@ impl Hub {
         let piece = Piece { destroyed: destroyed_in(&piece, legend), ..piece };
         let (outcome, reported, is_seldom) = (Outcome::of(&piece, is_supplied), cursor.time, source.is_seldom);
         let upload = Upload { depot: name.into(), sensors: names_in_log(layout, &legend.keys), piece };
+        // No reader would believe a copy that was signed under a fleet which this hub lacks. The depot signs it afresh.
+        if !is_supplied && !progress.conns.is_empty() && !upload.has_signed_names() {
+            return progress.note_refused(outcome);
+        }
         pieces.last_number += 1;
         progress.step = Step::Storing(pieces.last_number);
         // No other depot's piece ends at a time that is not round.

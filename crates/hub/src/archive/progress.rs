@@ -164,6 +164,9 @@ impl Progress {
             self.step = Step::Idle;
             self.look_again();
         }
+        if conns.is_empty() {
+            self.refused = Ranges::default(); // The copy is all that there is.
+        }
         let (cursor, earlier) = (source.cursor, self.source.take());
         // The new legend may know nothing from before a break.
         let reaches = earlier.as_ref().filter(|it| (it.legend_after()..=it.confirmed).contains(&self.stored));

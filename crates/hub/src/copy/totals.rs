@@ -1,8 +1,11 @@
 //! Gets each depot's saved totals, for this hub's store, its watchers' and the archive.
 //!
 //! A rebuild starts from them, and with no archive it has nowhere else to start. So they are renewed at once when they lack a query or
-//! a rule, before the log since them is too long to fetch, and at least daily. Within that, cost decides: about once an hour.
+//! a rule, or their key is revoked, before the log since them is too long to fetch, and at least daily. Within that, cost decides: about once an hour.
 
+use std::collections::BTreeSet;
+
+use tiertrack_protocol::authorship::signer_of;
 use tiertrack_protocol::fetch::MOST_BETWEEN_TOTALS;
 use tiertrack_protocol::message::HubToDepot;
 use tiertrack_protocol::time::{Duration, Mono};
@@ -68,8 +71,8 @@ enum Own {
     None,
     /// The log began here at about this time, so the store has all of it.
     Begun(Time),
-    /// The terms are `None` if they cannot be read.
-    Some(TotalsId, Option<Terms>),
+    /// The terms are `None` if they cannot be read. Last comes the serial of their key.
+    Some(TotalsId, Option<Terms>, Option<u64>),
 }
 
 /// The newest query or rule that some totals have looked back for, and the newest whose past they have.
@@ -90,11 +93,19 @@ impl Terms {
 }
 
 impl Own {
+    fn is_under(self, keys: &BTreeSet<u64>) -> bool {
+        matches!(self, Own::Some(_, _, Some(serial)) if keys.contains(&serial))
+    }
+
     /// A depot's totals begin with their format and their cursor.
     fn of(whole: &TotalsPart) -> Own {
         let saved = Base::from_bytes(&whole.bytes).and_then(|base| base.totals).unwrap_or_default();
         let head = postcard::from_bytes::<(u8, Cursor)>(&saved).ok();
-        Own::Some(whole.id, head.map(|(_, cursor)| Terms::of(cursor)))
+        Own::Some(
+            whole.id,
+            head.map(|(_, cursor)| Terms::of(cursor)),
+            whole.clone().into_totals().as_ref().and_then(signer_of),
+        )
     }
 }
 
@@ -107,7 +118,7 @@ impl Collecting {
     /// Those of the totals that a rebuild would start from. `None` if it needs none, or they are not known.
     fn saved_terms(&self) -> Option<Terms> {
         match self.own {
-            Own::Some(_, terms) => terms,
+            Own::Some(_, terms, _) => terms,
             Own::None => Some(self.came_under),
             Own::Unknown | Own::Sought | Own::Begun(_) => None,
         }
@@ -153,14 +164,14 @@ impl Hub {
             Own::Sought => return,
             Own::None => None,
             Own::Begun(time) => Some(TotalsId { time, ..TotalsId::default() }),
-            Own::Some(id, _) => Some(id),
+            Own::Some(id, ..) => Some(id),
         };
         let last = last.filter(|last| last.time <= cursor.time && cursor.broke_at.is_none_or(|at| at < last.time));
         if last.is_none() {
             it.own = Own::None;
         }
         let is_due = last.is_none_or(|last| is_due(last, cursor, every, link.is_quiet()));
-        let (terms, is_outdated) = (it.terms_at(cursor), it.is_outdated_at(cursor));
+        let (terms, is_outdated) = (it.terms_at(cursor), it.is_outdated_at(cursor) || it.own.is_under(&self.revoked));
         let is_free = (self.clock >= it.not_before || (is_outdated && terms != it.asked_under))
             && it.asked_at.is_none_or(|at| self.clock - at >= ASK_AGAIN);
         if is_free && mark.count > 0 && (is_outdated || (is_due && (is_home || cursor.time >= it.visit.0 + every))) {
@@ -221,7 +232,7 @@ impl Hub {
         };
         let period = |id: TotalsId| id.time / (ARCHIVED_APART * PIECES_APART * self.tuning.archive_every).as_millis();
         let is_for_archive = self.clock >= it.not_archived_before
-            && !matches!(it.own, Own::Some(last, _) if period(last) == period(whole.id));
+            && !matches!(it.own, Own::Some(last, ..) if period(last) == period(whole.id) && !it.own.is_under(&self.revoked));
         (it.own, it.asked_at, it.not_before) = (Own::of(&whole), None, self.clock + ASK_AGAIN);
         if is_for_archive {
             it.not_archived_before = self.clock + Duration::from_secs((whole.id.size / MOST_BYTES_A_SECOND).into());

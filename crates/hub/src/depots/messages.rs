@@ -5,7 +5,6 @@ use super::{DepotLink, Hello, Stage};
 use crate::Hub;
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::message::{DepotToHub, HubToDepot, Need};
-use tiertrack_protocol::relay::Body;
 use tiertrack_protocol::validate::Fault;
 
 impl Hub {
@@ -117,7 +116,7 @@ impl Hub {
                 link.depot().into_iter().for_each(|it| self.hear_pending(it, id, &list))
             }
             (DepotToHub::Relayed(message), _) => {
-                let retired = link.retired_as().filter(|_| matches!(message.body, Body::Note(_)));
+                let retired = link.retired_as().filter(|_| message.is_note());
                 retired.or(link.depot()).into_iter().for_each(|it| self.relay_up(it, message.clone()))
             }
             (DepotToHub::Legend(legend), _) => self.hear_legend(conn, legend)?,

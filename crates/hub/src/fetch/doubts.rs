@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tiertrack_protocol::Conn;
-use tiertrack_protocol::fetch::Awaited;
+use tiertrack_protocol::fetch::{Awaited, Excuse};
 use tiertrack_protocol::message::{HubToDepot, HubToRoot};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::AWAITING_EVERY;
@@ -39,9 +39,9 @@ impl Hub {
         }
     }
 
-    pub(crate) fn hear_excused(&mut self, excused: Vec<(String, Vec<String>)>) {
-        for (depot, hubs) in excused {
-            let message = HubToDepot::Excused(hubs);
+    pub(crate) fn hear_excused(&mut self, excused: Vec<(String, Excuse)>) {
+        for (depot, excuse) in excused {
+            let message = HubToDepot::Excused(excuse);
             self.conns_named(&depot, |link| link.was_welcomed()).into_iter().for_each(|conn| self.send(conn, &message));
         }
     }

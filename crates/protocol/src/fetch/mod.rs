@@ -7,7 +7,7 @@ mod walk;
 use tiertrack_query::{Mark, Stretch, Time};
 use tiertrack_records::fetch::{End, Totals};
 
-pub use self::awaited::Awaited;
+pub use self::awaited::{Awaited, Excuse};
 pub use self::walk::Walk;
 
 /// A hub asks for a depot's totals after so many records at most, whatever they cost: four minutes of the largest depot.

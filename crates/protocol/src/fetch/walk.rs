@@ -1,10 +1,15 @@
 //! One fetch: how far back it has got, and what it must ask next.
+//!
+//! Totals under a revoked key are **doubted**: they may be a lost machine's or a thief's. A rebuild goes on past them until every open
+//! window is in the records themselves. It falls back on them only if those records cannot be had, since the other way is a break.
 
-use crate::authorship::Authorship;
+use std::sync::Arc;
+
+use crate::authorship::{Authorship, signer_of};
 use crate::cursor::END_OF_TIME;
 use crate::timing::RECENT_TOTALS;
-use tiertrack_query::{Log, Stretch, Time};
-use tiertrack_records::fetch::{Answer, Ask, End, Filter, TotalsId, TotalsPart, Traced};
+use tiertrack_query::{Log, Millis, Stretch, Time};
+use tiertrack_records::fetch::{Answer, Ask, End, Filter, Totals, TotalsId, TotalsPart, Traced};
 
 use super::overlap::{drop_shared, marks_in_log, time_in_log};
 use super::{Fetched, Hole, MOST_BETWEEN_TOTALS, Want};
@@ -16,6 +21,8 @@ const SEEK_EVERY: usize = 150_000;
 const MOST_RECORDS: usize = 4 * MOST_BETWEEN_TOTALS as usize;
 /// Totals that turn out to be of another log. Only a restore of the roots or a stolen key makes any.
 const MOST_FALSE_TOTALS: u8 = 8;
+/// The longest window, on the day when clocks go back, and an hour to spare.
+const DOUBTED_FOR: Millis = 26 * 3_600_000;
 
 pub struct Walk {
     filter: Filter,
@@ -27,6 +34,16 @@ pub struct Walk {
     fetched: Fetched,
     records: usize,
     goal: Goal,
+    revoked: Arc<[u64]>,
+    doubted: Option<Doubted>,
+}
+
+/// The newest doubted totals, and how far the fetch had got when it reached them.
+struct Doubted {
+    totals: Totals,
+    at: End,
+    stretches: usize,
+    records: usize,
 }
 
 enum Goal {
@@ -98,7 +115,26 @@ impl Walk {
     }
 
     fn from(at: End, goal: Goal) -> Walk {
-        Walk { filter: Filter::between(-1, at.time), at, earlier: None, fetched: Fetched::default(), records: 0, goal }
+        Walk {
+            filter: Filter::between(-1, at.time),
+            at,
+            earlier: None,
+            fetched: Fetched::default(),
+            records: 0,
+            goal,
+            revoked: Arc::default(),
+            doubted: None,
+        }
+    }
+
+    /// Has it doubt the totals that the keys with these serials have signed.
+    pub fn doubting(self, revoked: Arc<[u64]>) -> Walk {
+        Walk { revoked, ..self }
+    }
+
+    /// Those that it has passed over. With any, to do without what it is asking for makes no hole.
+    pub fn doubted(&self) -> Option<&Totals> {
+        self.doubted.as_ref().map(|it| &it.totals)
     }
 
     /// Whoever has a log of its own calls this before the first ask. It may need none.
@@ -204,13 +240,21 @@ impl Walk {
             (Some(Ask::NewestTotals { .. }), Goal::Base(base)) => base.is_seeking = false,
             (Some(Ask::Totals { .. }), Goal::Base(base)) => base.reject_totals(),
             (Some(_), Goal::Range) => self.pass_hole(),
-            (Some(_), _) => {
-                self.pass_hole();
-                self.goal = Goal::Reached;
-            }
+            (Some(_), _) => self.stop_short(),
             (None, _) => {}
         }
         self.review();
+    }
+
+    fn stop_short(&mut self) {
+        match self.doubted.take() {
+            Some(Doubted { totals, at, stretches, .. }) => {
+                self.fetched.stretches.truncate(stretches);
+                (self.fetched.totals, self.at) = (Some(totals), at);
+            }
+            None => self.pass_hole(),
+        }
+        self.goal = Goal::Reached;
     }
 
     fn pass_hole(&mut self) {
@@ -231,12 +275,19 @@ impl Walk {
             if is_complete || (mark != self.at.mark && !self.at.is_after(time)) {
                 base.reject_totals();
             }
+            let trusted_by = self.filter.to - DOUBTED_FOR;
+            let is_revoked = |totals: &mut Totals| signer_of(totals).is_some_and(|it| self.revoked.contains(&it));
+            if let Some(totals) = self.fetched.totals.take_if(|totals| time > trusted_by && is_revoked(totals)) {
+                let (at, stretches, records) = (self.at, self.fetched.stretches.len(), self.records);
+                self.doubted.get_or_insert(Doubted { totals, at, stretches, records });
+                base.by = trusted_by.max(-1);
+            }
         }
+        let most = self.doubted.as_ref().map_or(MOST_RECORDS, |it| it.records + MOST_BETWEEN_TOTALS as usize);
         if self.fetched.shared.is_some() || self.fetched.totals.is_some() || !self.at.is_after(self.filter.after) {
             self.goal = Goal::Reached;
-        } else if self.records >= MOST_RECORDS && !matches!(self.goal, Goal::Reached) {
-            self.pass_hole();
-            self.goal = Goal::Reached;
+        } else if self.records >= most.min(MOST_RECORDS) && !matches!(self.goal, Goal::Reached) {
+            self.stop_short();
         }
     }
 
@@ -264,7 +315,6 @@ impl Walk {
 #[cfg(test)]
 mod tests {
     use tiertrack_query::{Batch, Mark, Reading};
-    use tiertrack_records::fetch::Totals;
 
     use super::*;
 

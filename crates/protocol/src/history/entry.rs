@@ -120,6 +120,12 @@ pub enum Act {
         depot: DepotId,
         sensors: Vec<(SensorNo, Time)>,
     },
+    /// An earlier release, which signed nothing, may have left copies of logs up to this time.
+    Upgraded {
+        unsigned_to: Time,
+        /// Later times for some depots, by name.
+        ahead: BTreeMap<String, Time>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -200,7 +206,7 @@ impl Act {
 
     /// Whether it can do no harm in a history that lacks the changes before it.
     pub fn stands_alone(&self) -> bool {
-        matches!(self, Act::Maintenance(_) | Act::Acknowledged { .. } | Act::DepotNote { .. })
+        matches!(self, Act::Maintenance(_) | Act::Acknowledged { .. } | Act::DepotNote { .. } | Act::Upgraded { .. })
             || !self.changes_catalog() && self.revocations() != Revocations::default()
     }
 

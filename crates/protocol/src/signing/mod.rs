@@ -9,6 +9,11 @@ pub use tiertrack_query::{Hash, Signature, hash_of};
 
 pub use self::pretend::PretendKey;
 
+/// Its limit for the signer is more than any certificate takes, with its issuer's.
+pub fn is_of_usual_size(signature: &Signature) -> bool {
+    signature.signer.len() <= 2048 && signature.bytes.len() <= 64
+}
+
 /// What kind of word a signature is for, so that it cannot be passed off as another. Each is declared beside its word, and is one line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Purpose(pub &'static str);

@@ -25,6 +25,7 @@ pub(super) fn check_stretches(stretches: &[Stretch]) -> Result<(), Fault> {
     let batches = || stretches.iter().flat_map(|stretch| &stretch.batches);
     let times = || batches().map(|batch| batch.logged_at);
     require(times().all(is_time) && times().is_sorted(), "its records' log times are out of order")?;
+    require(batches().filter_map(Batch::proof).all(|it| it.names.digests.is_empty()), "its proofs are padded")?;
     require(batches().all(has_sane_readings), "it has logged an impossible reading")
 }
 

@@ -1,6 +1,6 @@
 //! Hashes and signatures do not compress. All the rest of a proof is nearly always as in the last, certificate included.
 
-use tiertrack_query::{CutOff, Proof, Signature};
+use tiertrack_query::{CutOff, Names, Proof, SensorNo, Signature};
 use tiertrack_range::RangeCoder;
 use tiertrack_range::adaptive::Odds;
 
@@ -18,6 +18,9 @@ pub struct ProofCoder {
     lengths: [Field; 5],
     signer: std::sync::Arc<[u8]>,
     is_same_signer: Odds,
+    names: Names,
+    are_same_names: Odds,
+    name_counts: [Field; 2],
 }
 
 impl ProofCoder {
@@ -38,7 +41,15 @@ impl ProofCoder {
         }
         let bytes = list(coder, of_bytes, allowance, &given.signature.bytes, RangeCoder::byte)?.into();
         let signature = Signature { serial, signer: self.signer.clone(), bytes };
-        Ok(Proof { chain, prior, links, before: before?, after: after?, signature })
+        if !self.are_same_names.code(coder, given.names == self.names) {
+            let [of_count, of_digests] = &mut self.name_counts;
+            let count = of_count.code(coder, given.names.count.into()) as u32;
+            let (hash, given) = (given.names.hash.map(|byte| coder.byte(byte)), &given.names.digests);
+            let length = spend(allowance, of_digests.code(coder, given.len() as i64), 1 << SensorNo::BITS)?;
+            let digest = |place| given.get(place).copied().unwrap_or([0; 8]).map(|byte| coder.byte(byte));
+            self.names = Names { count, hash, digests: (0..length).map(digest).collect() };
+        }
+        Ok(Proof { chain, prior, links, before: before?, after: after?, names: self.names.clone(), signature })
     }
 }
 

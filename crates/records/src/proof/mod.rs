@@ -8,8 +8,9 @@ mod joining;
 mod tree;
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use tiertrack_query::{Batch, Mark, Proof, ShortHash, Signature, Stretch, Time};
+use tiertrack_query::{Batch, Mark, NameDigest, Names, Proof, ShortHash, Signature, Stretch, Time};
 
 pub(crate) use self::coder::ProofCoder;
 pub use self::joining::{Joiner, join_proofs};
@@ -19,20 +20,35 @@ pub use self::joining::{Joiner, join_proofs};
 pub struct Chain {
     number: u64,
     end: Option<(Mark, ShortHash)>,
+    sensors: Arc<[NameDigest]>,
+    /// As few of those as its links need, so that a hub which has yet to hear of a later sensor can spell them out.
+    names: Names,
 }
 
 impl Chain {
+    /// Says which sensor each number is from now on.
+    pub fn name(&mut self, sensors: &Arc<[NameDigest]>) {
+        if !Arc::ptr_eq(&self.sensors, sensors) && std::mem::replace(&mut self.sensors, sensors.clone()) != *sensors {
+            self.end = None;
+        }
+    }
+
     /// `fresh` is for a new chain, and must never have been given before.
     pub fn prove(&mut self, stretch: &mut Stretch, fresh: u64, sign: impl FnOnce(ShortHash) -> Signature) {
         // Whoever joins proofs must never make one that reaches over two stretches.
         let prior = self.end.filter(|end| end.0 == stretch.parent && end.0.boot == stretch.boot()).map(|end| end.1);
         self.number = prior.map_or(fresh, |_| self.number);
         let links = vec![stretch.len() as u32];
-        let proof = Proof { chain: self.number, prior: prior.unwrap_or_default(), links, ..Proof::default() };
-        let hash = tree::signed_hash(&proof, &tree::leaves(stretch.parent, &stretch.batches));
+        let needed = stretch.batches.iter().flat_map(Batch::sensors).max().map_or(0, |last| usize::from(last) + 1);
+        if prior.is_none() || needed > self.names.count as usize {
+            self.names = Names::of(&self.sensors[..needed.min(self.sensors.len())]);
+        }
+        let (chain, prior, names) = (self.number, prior.unwrap_or_default(), self.names.clone());
+        let proof = Proof { chain, prior, links, names, ..Proof::default() };
+        let hash = tree::chain_end(&proof, &tree::leaves(stretch.parent, &stretch.batches));
         self.end = hash.map(|hash| (stretch.end(), hash));
         if let Some((last, hash)) = stretch.batches.last_mut().zip(hash) {
-            last.set_proof(Some(Proof { signature: sign(hash), ..proof }));
+            last.set_proof(Some(Proof { signature: sign(tree::signed_hash(hash, &proof.names)), ..proof }));
         }
     }
 }
@@ -49,7 +65,8 @@ pub struct Run<'a> {
 impl Run<'_> {
     /// What its proof's signature must be of, if these records are true.
     pub fn signed_hash(&self) -> Option<ShortHash> {
-        tree::signed_hash(self.proof?, &tree::leaves(self.parent, self.batches))
+        let end = tree::chain_end(self.proof?, &tree::leaves(self.parent, self.batches))?;
+        Some(tree::signed_hash(end, &self.proof?.names))
     }
 }
 

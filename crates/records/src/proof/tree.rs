@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::slice;
 
 use ring::digest::{SHA256, digest};
-use tiertrack_query::{Batch, CutOff, Mark, Proof, Reading, ShortHash};
+use tiertrack_query::{Batch, CutOff, Mark, Names, Proof, Reading, ShortHash};
 
 /// The first byte of what is hashed, so that no kind can pass for another.
 const NODE: u8 = 0;
 const READING: u8 = 1;
 const OTHER: u8 = 2;
+const NAMED: u8 = 3;
 
 fn hash(bytes: &[u8]) -> ShortHash {
     *digest(&SHA256, bytes).as_ref().first_chunk().expect("it has 32 bytes")
@@ -46,8 +47,13 @@ pub fn leaves(mut mark: Mark, batches: &[Batch]) -> Vec<ShortHash> {
     leaves
 }
 
+/// What a depot signs for a chain that ends in this hash.
+pub fn signed_hash(end: ShortHash, names: &Names) -> ShortHash {
+    hash(&[&[NAMED][..], &end, &names.hash].concat())
+}
+
 /// `None` if the proof does not fit so many records.
-pub fn signed_hash(proof: &Proof, leaves: &[ShortHash]) -> Option<ShortHash> {
+pub fn chain_end(proof: &Proof, leaves: &[ShortHash]) -> Option<ShortHash> {
     climb(proof, leaves, 0..leaves.len() as u64).map(|it| it.0)
 }
 
@@ -79,7 +85,7 @@ fn climb(proof: &Proof, leaves: &[ShortHash], part: Range<u64>) -> Option<(Short
     let before = CutOff { records: kept.start - passed_records, hashes: before };
     let after = CutOff { records: start - kept.end, hashes: after };
     let (links, signature) = (proof.links[passed_links..].to_vec(), proof.signature.clone());
-    Some((chain, Proof { chain: proof.chain, prior, links, before, after, signature }))
+    Some((chain, Proof { chain: proof.chain, prior, links, before, after, names: proof.names.clone(), signature }))
 }
 
 /// Places count from the start of the first link. Each pair is for what lies before a range, and after it.

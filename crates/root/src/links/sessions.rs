@@ -24,7 +24,7 @@ use tiertrack_protocol::enrolment::{Reply, Request, RequestId};
 use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
 use tiertrack_protocol::message::{HubToRoot, RootHeartbeat, RootToHub};
 use tiertrack_protocol::packets::{ACK_BYTES, HANDSHAKE_BYTES, ip_bytes};
-use tiertrack_protocol::signing::Notary;
+use tiertrack_protocol::signing::{NoKey, Notary};
 use tiertrack_protocol::time::{ClockOffset, Duration, Mono};
 use tiertrack_protocol::timing::{
     ANSWER, CLOCK_TOLERANCE, GATHER, INQUIRY_TIMEOUT, LEADERLESS, PROBE_SILENCE, REVISE_EVERY, ROOT_TO_HUB_HEARTBEAT,
@@ -564,6 +564,16 @@ impl Sessions {
                     if self.signer.notary.as_ref().is_none_or(|it| !lead.is_from(depot, &**it)) =>
                 {
                     return Err("it has forged a depot's lead".to_owned());
+                }
+                // The link stays open, since the hub may only have passed on what a depot's stolen key has made.
+                (HubToRoot::Relayed(messages), _) => {
+                    let notary = self.signer.notary.as_deref().unwrap_or(&NoKey);
+                    if messages.extract_if(.., |(_, it)| !it.is_authentic(notary)).count() > 0 {
+                        tracing::error!(
+                            hub = link.peer.name,
+                            "a hub has passed on a word that its depot has not signed"
+                        );
+                    }
                 }
                 (HubToRoot::History(blocks), _) => self.signer.check(blocks),
                 (HubToRoot::HasHistory(head), Supply::Unknown { is_waiting }) => *is_waiting = head.blocks > 0,

@@ -95,6 +95,7 @@ impl State {
             Act::Settled { depot, what, written_off_to } => {
                 return self.settle(depot, written_off_to, AuditEntry { time: entry.time, who: entry.who, what });
             }
+            Act::Upgraded { unsigned_to, ahead } => return self.recall_upgrade(unsigned_to, ahead),
             Act::NewKey { node, serial_tag } => return self.recall_key(node, serial_tag, entry.time),
             Act::FleetShown { depot, fleet, at } => {
                 self.note_date(depot, at, entry.time);
@@ -199,7 +200,12 @@ impl State {
         self.recall_joins(&revocations.joins);
         let (serials, tokens) = (&revocations.certificates - self.access.revoked(), self.access.revoke(revocations));
         let what = match act {
-            Act::Begin(_) | Act::DepotNote { .. } | Act::LetGo { .. } | Act::Released { .. } | Act::NewKey { .. } => {
+            Act::Begin(_)
+            | Act::Upgraded { .. }
+            | Act::DepotNote { .. }
+            | Act::LetGo { .. }
+            | Act::Released { .. }
+            | Act::NewKey { .. } => {
                 unreachable!("nobody asks for it")
             }
             Act::Maintenance(_) | Act::Acknowledged { .. } | Act::Settled { .. } | Act::FleetShown { .. } => {

@@ -7,10 +7,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::answers::AuditEntry;
-use tiertrack_protocol::fetch::Awaited;
+use tiertrack_protocol::fetch::{Awaited, Excuse};
 use tiertrack_protocol::message::RootToHub;
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::AWAITING_EVERY;
+use tiertrack_protocol::warrant::Nonce;
 use tiertrack_query::{DepotId, HubId, Time};
 
 use super::State;
@@ -26,13 +27,14 @@ pub(crate) struct FailedSearch {
     covered_to: Time,
     awaited: BTreeSet<HubId>,
     given_up: BTreeSet<HubId>,
+    nonce: Nonce,
 }
 
 impl State {
     pub(super) fn hear_awaiting(&mut self, via: HubId, waits: Vec<(String, Awaited)>) {
         let excuse = |(depot, awaited): (String, Awaited)| {
             let &id = self.index.depots.get(&depot)?;
-            Some((depot, self.note_wait(via, id, awaited))).filter(|it| !it.1.is_empty())
+            Some((depot, self.note_wait(via, id, awaited))).filter(|it| !it.1.hubs.is_empty())
         };
         let excused = Vec::from_iter(waits.into_iter().filter_map(excuse));
         if !excused.is_empty() {
@@ -40,8 +42,7 @@ impl State {
         }
     }
 
-    /// Returns the hubs that are excused.
-    fn note_wait(&mut self, via: HubId, depot: DepotId, Awaited { hubs, lacks_log }: Awaited) -> Vec<String> {
+    fn note_wait(&mut self, via: HubId, depot: DepotId, Awaited { hubs, lacks_log, nonce }: Awaited) -> Excuse {
         let given_up = self.failed_search(depot).map(|it| it.given_up.clone()).unwrap_or_default();
         let since = self.wait_of(depot).map_or(self.now, |it| it.since);
         let may_hold = |hub: &HubId| {
@@ -51,9 +52,10 @@ impl State {
         let holder = |name: &String| self.index.hubs.get(name).copied().filter(may_hold);
         let awaited = hubs.iter().filter_map(holder).collect();
         let excused = hubs.iter().filter(|name| holder(name).is_none()).cloned().collect();
-        let search = FailedSearch { via, since, at: self.now, covered_to: self.cursor(depot).time, awaited, given_up };
+        let search =
+            FailedSearch { via, since, at: self.now, covered_to: self.cursor(depot).time, awaited, given_up, nonce };
         self.depots[depot as usize].failed_search = Some(search.into());
-        excused
+        Excuse::new(excused, nonce)
     }
 
     /// A break moves the cursor on by a millisecond, and the depot may have more to ask for before it reports.
@@ -76,7 +78,7 @@ impl State {
             let depot = self.catalog.depots[id as usize].name.clone();
             let what = format!("gave up on any log of {depot} that only these hubs can reach: {}", names.join(", "));
             self.access.record(AuditEntry { time, who: who.into(), what });
-            self.tell(search.via, RootToHub::Excused(vec![(depot, names)]));
+            self.tell(search.via, RootToHub::Excused(vec![(depot, Excuse::new(names, search.nonce))]));
             search.given_up.extend(gone);
             self.depots[id as usize].failed_search = Some(search.into());
         }

@@ -135,6 +135,36 @@ mod tests {
     }
 
     #[test]
+    fn roots_that_are_founded_anew_learn_how_far_an_earlier_release_left_unsigned_copies() {
+        let found = |time| {
+            let Command::FoundingPart { bytes, .. } = parts(1).remove(0) else { unreachable!() };
+            let Ok(Command::Found { catalog, tuning, admin, .. }) = postcard::from_bytes(&bytes) else {
+                unreachable!()
+            };
+            let mut state = State::default();
+            state.apply(Command::Found { catalog, tuning, admin, time });
+            state
+        };
+        let (mut upgraded, mut anew) = (found(1), found(2));
+        upgraded.gathering = Gathering::after_restore();
+        upgraded.allow_unsigned_copies(5000);
+        upgraded.give_up_on_hubs("operator".into(), 5000, vec!["h".into()]);
+        anew.take_own_history(Some(upgraded.history_head()), upgraded.history().blocks().to_vec());
+        assert_eq!(anew.unsigned_to(), Some(86_405_000));
+    }
+
+    #[test]
+    #[should_panic(expected = "its own copies need a signature")]
+    fn known_issue_an_upgrade_disowns_the_copies_of_a_log_that_is_ahead() {
+        let (mut state, three_days) = (State::default(), 3 * 86_400_000);
+        state.apply(parts(1).remove(0));
+        state.depots[0].reported.cursor.time = three_days;
+        state.allow_unsigned_copies(5000);
+        let warrant = state.warrant(0, None).unwrap();
+        assert!(warrant.terms.unsigned_to >= Some(three_days), "its own copies need a signature");
+    }
+
+    #[test]
     fn a_founding_in_parts_outlasts_a_snapshot_and_a_leader_that_gave_up_half_way() {
         let mut state = State::default();
         for part in parts(30_000).into_iter().take(4).chain(parts(20_000)) {

@@ -117,6 +117,7 @@ impl State {
         let has_waited = self.is_gathering();
         (self.gathering.bars_changes, self.gathering.witnesses) = (false, None);
         self.record_deferred();
+        self.record_any_upgrade();
         if has_waited {
             self.registry.moves.note_link(self.catalog.fleet_version);
             self.restart_arrears();

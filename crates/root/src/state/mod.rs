@@ -146,6 +146,11 @@ pub struct State {
     restore_id: u64,
     /// See [`State::allow_unsigned_copies`].
     unsigned_to: Option<Time>,
+    #[serde(default)]
+    unsigned_ahead: BTreeMap<String, Time>,
+    /// Those two are not in the history yet.
+    #[serde(default)]
+    has_unrecorded_upgrade: bool,
     pub(super) horizon: Horizon,
     /// Windows have ended up to here. It never goes back, and gives up a lead from a wrong clock as fast as a depot's log does.
     pub(super) ended_to: Time,
@@ -300,6 +305,7 @@ impl State {
             catch_up: self.catch_up.clone(),
             timed_ends: self.timed_ends.clone(),
             claims: self.claims.clone(),
+            unsigned_ahead: self.unsigned_ahead.clone(),
             history: self.history.clone(),
             gathering: self.gathering.clone(),
             founding_parts: self.founding_parts.clone(),

@@ -18,6 +18,7 @@ impl State {
     pub(super) fn relay(&mut self, hub: HubId, messages: Vec<(DepotId, Relayed)>) {
         let depots = self.catalog.depots.len() as DepotId;
         for (from, message) in messages.into_iter().filter(|(from, it)| *from < depots && it.peer < depots) {
+            let Some(message) = self.without_signature(from, message) else { continue };
             if let Body::WantApplied(fleet) | Body::Applied(fleet, _) = message.body {
                 if self.hub_of(from) == Some(hub) {
                     let body = Body::Applied(fleet, self.timeline.time_of(fleet));
@@ -69,6 +70,14 @@ impl State {
                 None => self.tell(hub, RootToHub::relayed(from, message.reply(&[]), None)),
             }
         }
+    }
+
+    /// The root that it came to has checked the signature. `None` if that is another depot's, or its key is revoked.
+    fn without_signature(&self, from: DepotId, message: Relayed) -> Option<Relayed> {
+        let Body::Signed(signed) = message.body else { return Some(message) };
+        let is_own =
+            signed.depot == self.catalog.depots[from as usize].name && !self.is_revoked(signed.signature.serial);
+        is_own.then_some(Relayed { body: signed.word.into(), ..message })
     }
 
     /// A depot may speak only of sensors that it and its peer have both had.

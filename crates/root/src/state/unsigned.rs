@@ -1,6 +1,9 @@
 //! Releases up to 0.4.0 left copies that no depot has signed. Only the roots can say how far those go, or any hub could call its
 //! forgery one of them.
 
+use std::collections::BTreeMap;
+
+use tiertrack_protocol::history::Act;
 use tiertrack_query::{Millis, Time};
 
 use super::State;
@@ -11,7 +14,32 @@ const UPGRADE_TAKES: Millis = 86_400_000;
 impl State {
     /// Call when it has been converted from an earlier release's.
     pub fn allow_unsigned_copies(&mut self, now: Time) {
-        self.unsigned_to = Some(self.ticked_at.map_or(now, |at| at.max(now)) + UPGRADE_TAKES);
+        let now = self.ticked_at.map_or(now, |at| at.max(now));
+        let reached = self.depots.iter().map(|depot| depot.reported.cursor).map(|it| it.time.max(it.newest));
+        let ahead = self.catalog.depots.iter().zip(reached).filter(|it| it.1 > now);
+        self.unsigned_ahead = ahead.map(|(entry, time)| (entry.name.clone(), time + UPGRADE_TAKES)).collect();
+        self.unsigned_to = Some(now + UPGRADE_TAKES);
+        self.has_unrecorded_upgrade = true;
+    }
+
+    /// Call once the history is whole. Roots that are founded anew have nothing else to learn it from.
+    pub(super) fn record_any_upgrade(&mut self) {
+        if let Some(unsigned_to) = self.unsigned_to.filter(|_| std::mem::take(&mut self.has_unrecorded_upgrade)) {
+            let act = Act::Upgraded { unsigned_to, ahead: self.unsigned_ahead.clone() };
+            self.record_new(String::new(), self.ticked_at.unwrap_or(0), act);
+        }
+    }
+
+    pub(super) fn recall_upgrade(&mut self, unsigned_to: Time, ahead: BTreeMap<String, Time>) {
+        self.unsigned_to = self.unsigned_to.max(Some(unsigned_to));
+        for (depot, time) in ahead {
+            self.unsigned_ahead.entry(depot).and_modify(|known| *known = time.max(*known)).or_insert(time);
+        }
+    }
+
+    /// Later times than [`State::unsigned_to`], for the depots whose logs or readings were ahead at the conversion.
+    pub fn unsigned_ahead(&self) -> &BTreeMap<String, Time> {
+        &self.unsigned_ahead
     }
 
     pub fn unsigned_to(&self) -> Option<Time> {

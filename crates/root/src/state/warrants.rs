@@ -74,6 +74,9 @@ impl State {
             RootToHub::Relayed(delivery) => {
                 delivery.signature = name(delivery.to).map(|name| Word::Relayed(&delivery.message).sign_for(name, key));
             }
+            RootToHub::Excused(excuses) => {
+                excuses.iter_mut().for_each(|(depot, it)| it.signature = it.word().sign_for(depot, key));
+            }
             RootToHub::Ask { id, question: question @ Question::Pending(..), depots, mandate, .. } => {
                 *mandate = depots.first().zip(wall).and_then(|(&depot, time)| {
                     let process = self.depots.get(depot as usize)?.ownership.holder()?;

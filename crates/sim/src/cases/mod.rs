@@ -27,6 +27,7 @@ mod displacements;
 mod fast_clocks;
 mod fetching;
 mod fixtures;
+mod forged_notes;
 mod freshness;
 mod full_disks;
 mod future_readings;

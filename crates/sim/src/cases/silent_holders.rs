@@ -1,5 +1,9 @@
 //! A depot lacks log that has counted, and a hub that may hold it says nothing. That costs time, and never makes a break.
 
+use tiertrack_protocol::fetch::Excuse;
+use tiertrack_protocol::message::{HubToDepot, HubToRoot};
+use tiertrack_protocol::signing::PretendKey;
+use tiertrack_protocol::warrant::Nonce;
 use tiertrack_query::{Log, Reading};
 
 use super::fixtures::{
@@ -9,6 +13,7 @@ use super::fixtures::{
 use super::holes::with_the_only_copy_away;
 use super::{HOME, after, calm};
 use crate::action::Action;
+use crate::hostile::{Lies, steal};
 use crate::hub_disks::DiskFault;
 use crate::plan::Plan;
 use crate::roster::Node;
@@ -50,6 +55,36 @@ fn it_breaks_once_that_hub_is_given_up() {
     let shown = source(&mut world);
     assert!(!shown.stale && shown.broke_at.is_some() && shown.readings == 3, "{shown:?}");
     assert_eq!(waits(&world), []);
+}
+
+/// A hub that says that home is given up, under this key. It adds so much to the depot's number.
+struct FalseExcuse(PretendKey, Nonce, Option<Excuse>);
+
+impl Lies for FalseExcuse {
+    fn to_root(&mut self, message: &mut HubToRoot) {
+        if let HubToRoot::Awaiting(waits) = message {
+            let excuse = Excuse::new(vec![HOME.name()], waits[0].1.nonce.wrapping_add(self.1));
+            self.2 = Some(Excuse { signature: excuse.word().sign_for(&DEPOT.name(), &self.0), ..excuse });
+        }
+    }
+
+    fn after_to_depot(&mut self, _: &HubToDepot) -> Option<HubToDepot> {
+        self.2.clone().map(HubToDepot::Excused)
+    }
+}
+
+#[test]
+fn a_hub_can_neither_say_that_another_was_given_up_nor_repeat_that_from_an_earlier_wait() {
+    for lies in [FalseExcuse(PretendKey::hub("h1"), 0, None), FalseExcuse(PretendKey::root(), 1, None)] {
+        let mut world = waiting_for_home();
+        steal(&mut world, Node::Hub(1));
+        world.forger.as_mut().unwrap().lies = Some(Box::new(lies));
+        world.run_for(90_000).unwrap();
+        assert!(world.forger.as_ref().unwrap().forged > 0);
+        world.act(Action::Start { node: HOME }).and_then(|()| world.run_for(30_000)).unwrap();
+        let cursor = world.control.state.cursor(1);
+        assert_eq!((cursor.readings, cursor.broke_at), (3, None));
+    }
 }
 
 #[test]

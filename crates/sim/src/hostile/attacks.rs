@@ -18,7 +18,7 @@ use crate::clock::EPOCH;
 const YEAR: Millis = 365 * DAY;
 
 pub(super) struct ToHub<F>(pub F);
-pub(super) struct ToRoot<F>(pub F);
+pub struct ToRoot<F>(pub F);
 pub(super) struct Welcomes<F>(pub F);
 pub(super) struct Follows<F>(pub F);
 pub(super) struct Heartbeats<F>(pub F);
@@ -55,6 +55,13 @@ impl<F: FnMut(&mut HubHeartbeat)> Lies for Heartbeats<F> {
             self.0(heartbeat);
         }
     }
+}
+
+/// Restarts a node of any network with a forger before it, which has yet to be given its lies.
+pub fn steal(world: &mut World, node: Node) {
+    world.act(Action::Kill { node }).unwrap();
+    world.forger = Some(Forger::new(node));
+    world.act(Action::Start { node }).and_then(|()| world.run_for(90_000)).unwrap();
 }
 
 /// Restarts the thief in a network at rest, and lets it lie for 40 s.

@@ -32,7 +32,11 @@ use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Log, Millis};
 
+#[cfg(test)]
+pub use self::attacks::{ToRoot, steal};
 pub use self::forger::Forger;
+#[cfg(test)]
+pub use self::forger::Lies;
 use self::forger::RandomLies;
 use super::action::Action;
 use super::clock::DAY;

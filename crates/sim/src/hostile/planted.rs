@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tiertrack_protocol::authorship::sign_totals;
+use tiertrack_protocol::authorship::{sign_totals, signer_of};
 use tiertrack_protocol::message::{DepotToHub, HubToDepot};
 use tiertrack_protocol::relay::{Body, Parcel, Point, Relayed};
 use tiertrack_protocol::signing::PretendKey;
@@ -191,9 +191,8 @@ fn a_rebuilt_depot_does_without_totals_that_a_hub_has_altered() {
     assert_eq!(highest_after_one_more(&mut world), Some(25.0));
 }
 
-#[test]
-#[should_panic(expected = "the highest reading is forgotten")]
-fn known_issue_a_rebuilt_depot_believes_totals_that_its_stolen_key_has_signed() {
+/// The thief's totals have a highest reading of 9, where that was 25.
+fn with_planted_totals() -> World {
     let mut world = hushed();
     restart_with_key(&mut world, STOLEN);
     world.forger().lies = Some(Box::new(ToHub(|message: &mut DepotToHub| {
@@ -203,9 +202,66 @@ fn known_issue_a_rebuilt_depot_believes_totals_that_its_stolen_key_has_signed() 
         *part = TotalsPart::whole(sign_totals(&key(STOLEN), with_9_for_25(totals)));
     })));
     read_until(&mut world, |world| world.forger().forged > 0);
-    world.forger().lies = None;
+    world
+}
+
+#[test]
+fn a_rebuilt_depot_does_without_totals_that_its_stolen_key_has_signed() {
+    for disk_outlives_theft in [false, true] {
+        let mut world = with_planted_totals();
+        world.forger().lies = None;
+        if disk_outlives_theft {
+            replace_stolen_key(&mut world);
+            lose_disk(&mut world);
+        } else {
+            act(&mut world, &[Action::Heal], 30_000);
+            act(&mut world, &[Action::Wipe { depot: 0 }], 0);
+            replace_stolen_key(&mut world);
+        }
+        assert_eq!(highest_after_one_more(&mut world), Some(25.0), "the highest reading is forgotten");
+    }
+}
+
+#[test]
+fn a_hub_asks_for_new_totals_once_the_key_of_its_own_is_revoked() {
+    let (mut world, signers) = (with_planted_totals(), Rc::new(RefCell::new(Vec::new())));
+    let seen = signers.clone();
+    world.forger().lies = Some(Box::new(ToHub(move |message: &mut DepotToHub| {
+        if let DepotToHub::Totals(part) = message {
+            seen.borrow_mut().extend(part.clone().into_totals().as_ref().and_then(signer_of));
+        }
+    })));
     replace_stolen_key(&mut world);
-    lose_disk(&mut world);
+    act(&mut world, &[], 300_000);
+    assert_eq!(*signers.borrow(), [STOLEN + 1]);
+}
+
+/// The machine is lost, and its key is revoked. Hubs have no log from before its last totals, and there is no archive.
+fn replace_machine_with_only_totals_left(mut world: World) -> World {
+    world.relays.iter_mut().for_each(|it| it.disk.limits.keep = std::time::Duration::from_secs(5400));
+    act(&mut world, &[Action::Kill { node: THIEF_HUB }, Action::Start { node: THIEF_HUB }], 0);
+    (0..5000).for_each(|_| read(&mut world, 4000));
+    world.forger().lies = None;
+    act(&mut world, &[Action::Wipe { depot: 0 }], 0);
+    replace_stolen_key(&mut world);
+    world
+}
+
+#[test]
+fn a_lost_machines_true_totals_still_count_if_the_log_before_them_is_gone() {
+    let mut world = hushed();
+    restart_with_key(&mut world, STOLEN);
+    read(&mut world, 25_000);
+    let mut world = replace_machine_with_only_totals_left(world);
+    assert_eq!(highest_after_one_more(&mut world), Some(25.0));
+    assert_eq!(counted_and_pending(&mut world, 0).1, 0);
+    assert!(!world.sites[0].disk().gaps().is_empty(), "it had the whole log");
+}
+
+#[test]
+#[should_panic(expected = "the highest reading is forgotten")]
+fn known_issue_a_rebuilt_depot_believes_a_stolen_keys_totals_if_the_log_before_them_is_gone() {
+    let mut world = replace_machine_with_only_totals_left(with_planted_totals());
     assert_eq!(highest_after_one_more(&mut world), Some(25.0), "the highest reading is forgotten");
 }
 
@@ -218,7 +274,7 @@ fn a_reading_that_is_passed_on_counts_only_if_its_old_depot_could_have_taken_it(
         let mut world = hushed();
         let parcel = Parcel::pack(&[("s0-0", Point { time: EPOCH + world.now + after_move, value: 25_000 })]);
         act(&mut world, &[Action::MoveSensor { depot: 0, sensor: 0, to: 1 }], HOUR);
-        let mut lie = Some(DepotToHub::Relayed(Relayed { peer: 1, id: 1, body: body(parcel) }));
+        let mut lie = Some(DepotToHub::Relayed(Relayed { peer: 1, id: 1, body: body(parcel) }.signed_by(&key(STOLEN))));
         world.forger().lies = Some(Box::new(Follows(move |_: &DepotToHub| lie.take())));
         world.run_for(60_000).unwrap();
         assert_eq!(counted_and_pending(&mut world, 1), outcome);

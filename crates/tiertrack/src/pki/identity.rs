@@ -25,7 +25,7 @@ use super::authority::{read_text, write};
 use super::tickets::Tickets;
 use super::verify::{Expect, Leniency};
 use super::{
-    CA_FILE, CERT_FILE, Error, ISSUER_FILE, ISSUER_KEY_FILE, Issuer, KEY_FILE, Peer, Role, parse_certificates,
+    CA_FILE, CERT_FILE, Error, ISSUER_FILE, ISSUER_KEY_FILE, Issuer, KEY_FILE, Peer, Role, former, parse_certificates,
     public_key, read_authorities, read_certificates, read_pem,
 };
 use crate::files::Readers;
@@ -198,6 +198,11 @@ impl Identity {
         read_text(&self.0.folder.join(CA_FILE))
     }
 
+    /// The same, with all that this root has trusted before.
+    pub fn authorities_of_archive(&self) -> String {
+        former::remembered(&self.0.folder) + &self.authorities().unwrap_or_default()
+    }
+
     /// Settings for dialling exactly this node.
     pub fn client(&self, role: Role, name: &str) -> Arc<ClientConfig> {
         let Loaded { holder, tickets, .. } = self.current();
@@ -352,6 +357,10 @@ fn read(folder: &Path, role: Role, name: &str, provider: &CryptoProvider) -> Res
     };
     if let Err(why) = check_fit(folder, &loaded) {
         loaded.damage = Some(report_damage(&why));
+    } else if role == Role::Root
+        && let Err(error) = former::remember(folder)
+    {
+        tracing::warn!(%error, "cannot note the authority: once it is replaced, readers of the archive will need --ca");
     }
     Ok(loaded)
 }

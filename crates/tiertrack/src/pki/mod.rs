@@ -6,6 +6,7 @@
 
 mod applicant;
 mod authority;
+mod former;
 mod identity;
 mod issuer;
 mod notary;

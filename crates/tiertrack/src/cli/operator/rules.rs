@@ -76,7 +76,7 @@ fn line(StandingRule { name, text, .. }: StandingRule) -> [String; 3] {
 
 pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
     if let Some(Change::Test(args)) = change {
-        return questions::try_rule(args);
+        return questions::try_rule(args, output.client);
     }
     let (client, path) = (output.client.connect()?, |name: &str| format!("/api/v1/rules/{}", escape(name)));
     let warn =

@@ -11,10 +11,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::ensure;
-use tiertrack_archive::Location;
+use tiertrack_archive::{Archive, Location};
 use tiertrack_query::Time;
 
-use super::escape;
+use self::signers::SignerArgs;
+use super::{ClientArgs, escape};
 use crate::client::{self, Client};
 use crate::utc::{self, rfc3339};
 
@@ -33,6 +34,24 @@ struct ArchiveArgs {
     /// file:///PATH or s3://BUCKET/PREFIX. S3's address and keys are taken from the usual AWS_ variables.
     #[arg(long, value_name = "URL", env = "TIERTRACK_ARCHIVE")]
     archive: Location,
+    #[command(flatten)]
+    signers: SignerArgs,
+}
+
+const STATUS: &str = "/api/v1/status";
+
+impl ArchiveArgs {
+    /// The archive must stay readable while the roots are down, so a root that fails is only remarked on.
+    fn open(&self, root: Option<&Client>) -> anyhow::Result<Archive> {
+        let remark = |error: &_| eprintln!("The root cannot say whose signatures to check: {error}.");
+        let status = root.and_then(|root| root.get(STATUS).inspect_err(remark).ok());
+        self.signers.guard(Archive::open(&self.archive)?, status.filter(|it| it["authorities"].is_string()))
+    }
+}
+
+/// For a command that can do without.
+fn any_root(client: &ClientArgs) -> Option<Client> {
+    client.connect_if_named().inspect_err(|error| eprintln!("No root is asked: {error:#}.")).ok().flatten()
 }
 
 /// By the readings' own times, so that a late upload counts where it belongs.

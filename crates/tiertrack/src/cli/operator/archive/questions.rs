@@ -11,7 +11,8 @@ use tiertrack_archive::{Archive, Findings, Scanner, Wanted};
 use tiertrack_ask::{Excursion, Exported, Question};
 use tiertrack_query::{Every, Field, RuleText, Time, Zone};
 
-use super::{ArchiveArgs, block_on, shortfalls, stretch};
+use super::{ArchiveArgs, any_root, block_on, shortfalls, stretch};
+use crate::cli::operator::ClientArgs;
 use crate::cli::operator::text::some_of;
 use crate::daemon::depot::parse::Thousandths;
 use crate::sheet;
@@ -41,6 +42,8 @@ pub struct AskArgs {
     /// The time zone of windows, of local hours, and of a --from or --to that has no offset.
     #[arg(long, default_value = "UTC", value_parser = Zone::named)]
     zone: Zone,
+    #[command(flatten)]
+    client: ClientArgs,
 }
 
 #[derive(clap::Args)]
@@ -62,12 +65,15 @@ pub struct ParquetArgs {
     folder: PathBuf,
     #[command(flatten)]
     past: Past,
+    #[command(flatten)]
+    client: ClientArgs,
 }
 
-pub fn ask(AskArgs { sql, past, every, zone }: AskArgs) -> anyhow::Result<()> {
+pub fn ask(AskArgs { sql, past, every, zone, client }: AskArgs) -> anyhow::Result<()> {
     let every = every.map(|text| Every::parse(&text, zone)).transpose().map_err(Error::msg)?;
     let question = Question { sql: &sql, period: past.period(zone, every)?, every, zone };
-    let answer = past.read(async |scanner, progress| tiertrack_ask::ask(scanner, &question, progress).await)?;
+    let answer =
+        past.read(&client, async |scanner, progress| tiertrack_ask::ask(scanner, &question, progress).await)?;
     let mut csv = csv::Writer::from_writer(io::stdout().lock());
     let own = every.map(|_| "window");
     csv.write_record(own.map(String::from).into_iter().chain(sheet::headings(answer.headings(), own.as_slice())))?;
@@ -83,11 +89,12 @@ pub fn ask(AskArgs { sql, past, every, zone }: AskArgs) -> anyhow::Result<()> {
     past.remark_on(&answer.findings, &question.period)
 }
 
-pub fn try_rule(RuleArgs { when, held_for, past }: RuleArgs) -> anyhow::Result<()> {
+pub fn try_rule(RuleArgs { when, held_for, past }: RuleArgs, client: ClientArgs) -> anyhow::Result<()> {
     let rule: RuleText = serde_json::from_value(serde_json::json!({ "when": when, "for": held_for }))?;
     let period = past.period(Zone::UTC, None)?;
-    let (found, findings) =
-        past.read(async |scanner, progress| tiertrack_ask::try_rule(scanner, &rule, period.clone(), progress).await)?;
+    let (found, findings) = past.read(&client, async |scanner, progress| {
+        tiertrack_ask::try_rule(scanner, &rule, period.clone(), progress).await
+    })?;
     let mut csv = csv::Writer::from_writer(io::stdout().lock());
     csv.write_record(["sensor", "depot", "start", "end", "min", "max"])?;
     for Excursion { sensor, depot, run } in &found {
@@ -105,9 +112,9 @@ pub fn try_rule(RuleArgs { when, held_for, past }: RuleArgs) -> anyhow::Result<(
     past.remark_on(&findings, &period)
 }
 
-pub fn export_parquet(ParquetArgs { folder, past }: ParquetArgs) -> anyhow::Result<()> {
+pub fn export_parquet(ParquetArgs { folder, past, client }: ParquetArgs) -> anyhow::Result<()> {
     let asked = past.period(Zone::UTC, None)?;
-    let Exported { days, period, findings } = past.read(async |scanner, progress| {
+    let Exported { days, period, findings } = past.read(&client, async |scanner, progress| {
         tiertrack_ask::export_parquet(scanner, &folder, asked.clone(), progress).await
     })?;
     if period != asked {
@@ -132,13 +139,18 @@ impl Past {
     }
 
     /// Shows progress on standard error, if that is a terminal.
-    fn read<T>(&self, work: impl AsyncFnOnce(&Scanner, &dyn Fn(f64)) -> tiertrack_ask::Result<T>) -> anyhow::Result<T> {
+    fn read<T>(
+        &self,
+        client: &ClientArgs,
+        work: impl AsyncFnOnce(&Scanner, &dyn Fn(f64)) -> tiertrack_ask::Result<T>,
+    ) -> anyhow::Result<T> {
+        let archive = self.archive.open(any_root(client).as_ref())?;
         let bar = ProgressBar::new(1000).with_finish(ProgressFinish::AndClear);
         bar.set_style(ProgressStyle::with_template("Reading the archive {wide_bar} {percent}%, {eta} left")?);
         bar.tick();
         crate::heap::keep_pages();
         block_on(async {
-            let scanner = Archive::open(&self.archive.archive)?.scanner().await?;
+            let scanner = archive.scanner().await?;
             Ok(work(&scanner, &|done| bar.set_position((1000.0 * done) as u64)).await?)
         })
     }

@@ -5,9 +5,9 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::TryStreamExt;
-use tiertrack_archive::{Archive, Point, Ranges, Wanted};
+use tiertrack_archive::{Point, Ranges, Wanted};
 
-use super::{ArchiveArgs, Period, block_on, homes, shortfalls};
+use super::{ArchiveArgs, Period, any_root, block_on, homes, shortfalls};
 use crate::cli::operator::ClientArgs;
 use crate::daemon::depot::parse::Thousandths;
 use crate::sheet;
@@ -29,11 +29,11 @@ pub struct Args {
 
 pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Result<()> {
     let (has_end, period) = (period.to.is_some(), period.range()?);
-    let root = client.connect_if_named().inspect_err(|error| eprintln!("No root is asked: {error:#}.")).ok().flatten();
+    let root = any_root(&client);
+    let archive = archive.open(root.as_ref())?;
     let homes = homes(root.as_ref(), std::slice::from_ref(&sensor));
     block_on(async {
         let wanted = Wanted::Sensors([sensor.clone()].into());
-        let archive = Archive::open(&archive.archive)?;
         let selection = archive.select_with_homes(wanted, period.clone(), homes).await?;
         let selection = selection.with_later_losses().await;
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());

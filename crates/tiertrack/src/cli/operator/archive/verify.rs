@@ -7,8 +7,7 @@ use anyhow::ensure;
 use tiertrack_archive::{Archive, Problem};
 use tiertrack_query::Time;
 
-use super::signers::SignerArgs;
-use super::{ArchiveArgs, block_on, stretch};
+use super::{ArchiveArgs, STATUS, block_on, stretch};
 use crate::cli::operator::ClientArgs;
 use crate::cli::operator::text::spinner;
 use crate::client::Client;
@@ -18,19 +17,16 @@ pub struct Args {
     #[command(flatten)]
     archive: ArchiveArgs,
     #[command(flatten)]
-    signers: SignerArgs,
-    #[command(flatten)]
     client: ClientArgs,
 }
 
-pub fn run(Args { archive, signers, client }: Args) -> anyhow::Result<()> {
+pub fn run(Args { archive: ArchiveArgs { archive, signers }, client }: Args) -> anyhow::Result<()> {
     let root = client.connect_if_named()?;
-    let (expected, signers) = (root.as_ref().map(archived_to).transpose()?, signers.with(root.as_ref())?);
+    let expected = root.as_ref().map(archived_to).transpose()?;
+    let archive = signers.guard(Archive::open(&archive)?, root.as_ref().map(|root| root.get(STATUS)).transpose()?)?;
     let waiting = spinner("Reading the archive");
     let nothing = BTreeMap::new();
-    let findings = block_on(async {
-        Ok(Archive::open(&archive.archive)?.verify_with(expected.as_ref().unwrap_or(&nothing), signers.clone()).await?)
-    })?;
+    let findings = block_on(async { Ok(archive.verify(expected.as_ref().unwrap_or(&nothing)).await?) })?;
     drop(waiting);
 
     let mut out = io::stdout().lock();
@@ -48,6 +44,9 @@ pub fn run(Args { archive, signers, client }: Args) -> anyhow::Result<()> {
                     "Not signed: {name} has records that {depot} did not sign, unless under an earlier authority"
                 )
             }
+            Problem::Omitted { depot, by } => {
+                writeln!(out, "Taken out: no object has the last records that {depot} logged {}", stretch((-1, *by)))
+            }
             Problem::SetAside(name) => {
                 writeln!(out, "Set aside: {name} has a part that no honest depot sent. Revoke that key, and delete it")
             }
@@ -63,7 +62,7 @@ pub fn run(Args { archive, signers, client }: Args) -> anyhow::Result<()> {
     if expected.is_none() {
         eprintln!("The newest objects could be missing without a trace. Give --url or --network to check for that.");
     }
-    if signers.is_none() {
+    if root.is_none() && !signers.names_an_authority() {
         eprintln!("No signature has been checked. Give a root, or --ca, to find readings that a hub has forged.");
     }
     ensure!(findings.problems.is_empty(), "the archive is damaged or incomplete");

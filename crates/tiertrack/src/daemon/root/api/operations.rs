@@ -67,10 +67,12 @@ pub(super) struct NetworkStatus {
     /// The root group as this root sees it: `leader`, `term`, and `members` with their `name` and whether each is a `voter`.
     #[schema(value_type = Object)]
     group: tiertrack_group::Status,
-    /// The certificates of the network's authorities, in PEM. Depots' signatures in the archive are checked against them.
+    /// The certificates of the network's present and former authorities, in PEM. Depots' signatures in the archive are checked against them.
     authorities: String,
     /// An earlier release may have archived what was logged by this time, with no signature.
     unsigned_to: Option<i64>,
+    /// Later times than that, by name, for the depots whose logs or readings were then ahead.
+    unsigned_ahead: std::collections::BTreeMap<String, i64>,
     #[serde(flatten)]
     traffic: Status,
 }
@@ -79,11 +81,20 @@ pub(super) struct NetworkStatus {
 #[utoipa::path(get, path = "/api/v1/status",
     responses((status = 200, body = NetworkStatus), (status = "default", body = Refusal)))]
 pub(super) async fn status(State(root): State<Root>, _: Viewer) -> Json<NetworkStatus> {
-    let (version, unsigned_to, traffic) =
-        root.read(|state| (state.version(), state.unsigned_to(), state.status())).await;
+    let (version, unsigned_to, unsigned_ahead, traffic) =
+        root.read(|state| (state.version(), state.unsigned_to(), state.unsigned_ahead().clone(), state.status())).await;
     let (time, group, authorities) =
-        (root.time(), root.group.status(), root.registrar.identity.authorities().unwrap_or_default());
-    Json(NetworkStatus { root: root.name.to_string(), version, time, group, authorities, unsigned_to, traffic })
+        (root.time(), root.group.status(), root.registrar.identity.authorities_of_archive());
+    Json(NetworkStatus {
+        root: root.name.to_string(),
+        version,
+        time,
+        group,
+        authorities,
+        unsigned_to,
+        unsigned_ahead,
+        traffic,
+    })
 }
 
 /// The whole state, for `tiertrack restore`.

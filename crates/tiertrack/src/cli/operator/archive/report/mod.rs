@@ -19,7 +19,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tiertrack_archive::Archive;
 use tiertrack_query::{Millis, Time};
 
 use self::section::{Section, Sources};
@@ -64,9 +63,9 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
     let asked = Period { to: period.to.or(Some(made_at)), ..period }.range()?;
     let gap = gap.map(|gap| gap.as_millis() as Millis);
     let homes = homes(root.as_ref(), subject.sensors_without_fleet());
+    let opened = archive.open(root.as_ref())?;
     let waiting = spinner("Reading the archive");
     let report = block_on(async {
-        let opened = Archive::open(&archive.archive)?;
         let stored = opened.stored_versions().await?;
         let (selection, lives) = subject.select(&opened, asked.clone(), gap, homes).await?;
         let selection = selection.with_later_losses().await;
