@@ -7,12 +7,13 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use openraft::async_runtime::WatchReceiver;
 use openraft::{LinearizerOption, ReadPolicy};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::peers::PATIENCE;
-use crate::shared::{Barrier, Shared};
+use crate::shared::{Barrier, Shared, is_settled_voter};
 use crate::types::Id;
 use crate::wire::{Reply, Request};
 use crate::{Machine, Unavailable};
@@ -74,14 +75,15 @@ async fn round<M: Machine>(shared: &Shared<M>) -> Result<Barrier, Unavailable> {
 }
 
 /// The leader's half. An index means nothing outside this group, so only members are given one, and only
-/// once they vote: whoever sees a replaced member answer may take the group to be whole again.
+/// once their vote is settled: whoever sees a replaced member answer may take the group to be whole again.
 pub(crate) async fn read_index<M: Machine>(shared: &Shared<M>, from: Id) -> Result<(u64, Vec<u8>), Unavailable> {
     let running = shared.running()?;
     let policy = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(PATIENCE);
     let Ok(Ok(read)) = timeout(PATIENCE, running.raft.ensure_linearizable(policy)).await else {
         return Err(Unavailable::NoLeader);
     };
-    if !running.membership().get_joint_config().iter().all(|voters| voters.contains(&from)) {
+    let is_settled = is_settled_voter(&running.raft.metrics().borrow_watched(), from);
+    if !is_settled || !running.membership().get_joint_config().iter().all(|voters| voters.contains(&from)) {
         return Err(Unavailable::NotMember);
     }
     Ok((read.index(), (shared.config.stamp)()))

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::health::{Fault, Health};
 use crate::peers::{Peers, patience_for};
 use crate::room::Room;
-use crate::shared::{Barrier, Leader, Question, Raft, Running, Shared, Start, THINKING};
+use crate::shared::{Barrier, Leader, Question, Raft, Running, Shared, Start, THINKING, is_settled_voter};
 use crate::types::{Batch, Id, Member, Types};
 use crate::wire::{MAX_BATCH, Reply, Request};
 use crate::{Config, Error, Machine, Stream, Unavailable, admission, barrier, checkup, recovery, roster, serve};
@@ -49,6 +49,7 @@ pub struct MemberStatus {
     pub name: String,
     /// Changes when the member's disk does.
     pub id: String,
+    /// A newcomer is one only once the change that gave it the vote is committed to its end.
     pub voter: bool,
     /// The last entry that it holds. Only the leader knows.
     pub matched: Option<u64>,
@@ -231,7 +232,7 @@ impl<M: Machine> Group<M> {
         let describe = |(id, member): (&Id, &Member)| MemberStatus {
             name: member.name.clone(),
             id: format!("{id:016x}"),
-            voter: membership.voter_ids().any(|voter| voter == *id),
+            voter: is_settled_voter(&metrics, *id),
             matched: metrics.replication.as_ref().and_then(|matched| Some((*matched.get(id)?)?.index)),
         };
         let mut members: Vec<MemberStatus> = membership.nodes().map(describe).collect();

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use openraft::RaftMetrics;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -68,6 +69,15 @@ impl<M: Machine> Running<M> {
     pub fn membership(&self) -> Arc<Membership> {
         self.raft.metrics().borrow_watched().membership_config.clone()
     }
+}
+
+/// Whether `id` votes, and the change that gave it the vote is known to have ended. A membership is in force once it is
+/// logged, but until the last entry of a change is committed, the others may still need a majority of the old ids to elect.
+pub(crate) fn is_settled_voter(metrics: &RaftMetrics<Types>, id: Id) -> bool {
+    let committed = &metrics.committed_membership_config;
+    let is_newcomer =
+        committed.get_node(&id).is_some() && committed.get_joint_config().first().is_some_and(|old| !old.contains(&id));
+    !is_newcomer && metrics.membership_config.voter_ids().any(|voter| voter == id)
 }
 
 pub(crate) struct Shared<M: Machine> {

@@ -13,6 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use tiertrack_group::Unavailable;
+use tokio::sync::watch;
 
 /// Each kind of file gets 200 flips. Rebuilding is mostly waiting, so many groups take them side by side.
 const GROUPS: u64 = 20;
@@ -109,6 +110,48 @@ async fn no_flip_in_a_log_gives_a_wrong_answer_or_stops_a_member_for_good() {
     // Most flips that may land anywhere land in pages that are no longer in use.
     assert!(flips_in_a_group(LOG, flip).await > 0);
     assert_eq!(flips_in_a_group(LOG, flip_in_an_entry).await, 200);
+}
+
+/// Whether these bytes hold the entry that ends the replacement of the last of `ids`: one set of three voters, with only the others in it.
+fn ends_replacement(bytes: &[u8], ids: [u64; 3]) -> bool {
+    // The tag of a membership, the number of its sets, and the size of the first.
+    let start = [2, 1, 3];
+    let mut sets = (0..bytes.len()).filter_map(|at| postcard::from_bytes(bytes[at..].strip_prefix(&start)?).ok());
+    sets.any(|voters: [u64; 3]| ids.map(|id| voters.contains(&id)) == [true, true, false])
+}
+
+/// While only the leader has the entry that ends a replacement, an election needs two of the three old ids.
+#[tokio::test]
+async fn a_rebuilt_member_neither_answers_nor_shows_as_a_voter_until_the_group_can_lose_its_leaders_disk() {
+    let mut cluster = Cluster::stopped(3);
+    let (withhold, withheld) = watch::channel(None);
+    cluster.lose_requests(move |bytes| withheld.borrow().is_some_and(|ids| ends_replacement(bytes, ids)));
+    cluster.start_all();
+    let list = cluster.grow_to(2).await;
+    cluster.expect_everywhere(&list).await;
+    let [leader, other, rebuilt] = &cluster.ranks().await[..] else { unreachable!() };
+    let at_leader = cluster.member(leader);
+    let holders = |name: &String| Vec::from_iter(at_leader.status().members.into_iter().filter(|it| it.name == *name));
+    let old = [leader, other, rebuilt].map(|name| holders(name).remove(0).id);
+    withhold.send_replace(Some(old.each_ref().map(|id| u64::from_str_radix(id, 16).unwrap())));
+    cluster.stop(rebuilt).await;
+    cluster.wipe(rebuilt);
+    cluster.start(rebuilt);
+    eventually(async || holders(rebuilt).iter().all(|it| it.id != old[2]).then_some(())).await;
+
+    let (answers, votes) = (cluster.read(rebuilt).await.is_ok(), holders(rebuilt)[0].voter);
+    assert_eq!(eventually(async || cluster.read(other).await.ok()).await, list);
+    if !answers && !votes {
+        withhold.send_replace(None);
+        cluster.healed().await;
+    }
+    cluster.stop(leader).await;
+    cluster.wipe(leader);
+    withhold.send_replace(None);
+    cluster.start(leader);
+    println!("before the replacement had ended: answers {answers}, votes {votes}");
+    cluster.expect_everywhere(&cluster.grow_to(3).await).await;
+    assert!(!answers && !votes);
 }
 
 /// What redb makes of a page that is damaged while it is open, and then changed: wrong rows under a valid checksum.

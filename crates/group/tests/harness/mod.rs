@@ -4,8 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -90,7 +90,11 @@ struct Network {
     cut: watch::Sender<BTreeSet<String>>,
     /// What each new stream carries, unless it is zero.
     bytes_per_s: AtomicU64,
+    filter: OnceLock<Filter>,
 }
+
+/// Says of a piece of a request whether it is lost.
+type Filter = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
 
 struct Port {
     network: Arc<Network>,
@@ -105,6 +109,10 @@ impl Transport for Port {
             let theirs = match self.network.bytes_per_s.load(Ordering::Relaxed) {
                 0 => theirs,
                 rate => slowed(theirs, rate),
+            };
+            let theirs = match self.network.filter.get() {
+                None => theirs,
+                Some(is_lost) => filtered(theirs, is_lost.clone()),
             };
             let (from, to, mut cut) = (self.name.clone(), name.to_owned(), self.network.cut.subscribe());
             tokio::spawn(async move {
@@ -136,6 +144,26 @@ fn slowed(stream: DuplexStream, bytes_per_s: u64) -> DuplexStream {
             _ = tokio::io::copy(&mut requests, &mut into_buffer) => {}
             _ = tokio::io::copy(&mut replies, &mut back) => {}
             () = trickle => {}
+        }
+    });
+    far
+}
+
+/// It breaks at the first request that is lost.
+fn filtered(stream: DuplexStream, is_lost: Filter) -> DuplexStream {
+    let (near, far) = tokio::io::duplex(1 << 16);
+    let ((mut requests, mut back), (mut replies, mut on)) = (tokio::io::split(stream), tokio::io::split(near));
+    tokio::spawn(async move {
+        let pass = async {
+            let mut piece = vec![0; 1 << 16];
+            while let Ok(read @ 1..) = requests.read(&mut piece).await
+                && !is_lost(&piece[..read])
+                && on.write_all(&piece[..read]).await.is_ok()
+            {}
+        };
+        tokio::select! {
+            _ = tokio::io::copy(&mut replies, &mut back) => {}
+            () = pass => {}
         }
     });
     far
@@ -249,6 +277,11 @@ impl Cluster {
     /// Call before any member starts.
     pub fn slow_links(&self, bytes_per_s: u64) {
         self.network.bytes_per_s.store(bytes_per_s, Ordering::Relaxed);
+    }
+
+    /// Call before any member starts.
+    pub fn lose_requests(&self, is_lost: impl Fn(&[u8]) -> bool + Send + Sync + 'static) {
+        assert!(self.network.filter.set(Arc::new(is_lost)).is_ok());
     }
 
     /// Leaves a stopped member unable to vouch for its disk, as a reboot of its machine does.
