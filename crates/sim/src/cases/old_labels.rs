@@ -632,3 +632,32 @@ fn log_that_is_ahead_keeps_its_labels_after_a_restore_and_a_lost_disk() {
     let tip = world.sites[1].log().tip().clone();
     assert!(tip.readings() == 1 && tip.last_of(0).is_some(), "it has other labels: {:?}", tip.last);
 }
+
+#[test]
+#[should_panic(expected = "the sensor has left `latest`")]
+fn known_issue_an_old_images_reading_takes_a_relabelled_sensor_out_of_latest() {
+    let latest = Question { every: None, ..fixtures::count(DAY) };
+    let mut world = hushed(Plan { questions: [("q0".into(), latest)].into(), ..plan() });
+    play(&mut world, &[(MEND, 10_000), (BACKUP, 0), (RELABEL, 20_000)]);
+    read(&mut world, 0, WARM, 60_000);
+    let before = shown(&mut world);
+    play(&mut world, &[(CUT, 0), (RESTORE, 0), (START, 5000)]);
+    read(&mut world, 0, WARM, 1000);
+    play(&mut world, &[(MEND, 60_000)]);
+    assert_eq!(shown(&mut world), before, "the sensor has left `latest`");
+}
+
+#[test]
+#[should_panic(expected = "its end has moved")]
+fn known_issue_a_restore_moves_the_end_of_an_old_images_run_under_old_labels() {
+    let mut world = with_an_image(None, true);
+    play(&mut world, &[(RELABEL, 20_000), (Action::BackupRoots, 1000), (CUT, 0), (RESTORE, 0), (START, 5000)]);
+    (0..3).for_each(|_| read(&mut world, 0, WARM, 10_000));
+    play(&mut world, &[(MEND, 60_000)]);
+    let before = listed(&world);
+    assert!(matches!(before[..], [(_, Some(_), true)]), "{before:?}");
+    world.has_own_checker = true;
+    play(&mut world, &[(Action::RestoreRoots, 90_000)]);
+    assert_eq!(listed(&world).len(), 1);
+    assert_eq!(listed(&world), before, "its end has moved");
+}

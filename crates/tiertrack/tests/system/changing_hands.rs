@@ -248,3 +248,40 @@ fn renaming_the_column_gives_a_sensors_owner_none_of_its_past() {
     let listed = Client::new(&network.node("r1").http, token.trim()).get("/api/v1/excursions").unwrap();
     assert_eq!(listed["excursions"], json!([]));
 }
+
+/// An image from before the handover takes the first reading, so it is acme's, though it is logged in bolt's time.
+#[test]
+fn the_archive_keeps_a_reading_under_old_labels_from_the_next_owner() {
+    let mut warehouse = Warehouse::open(&[0, 2]);
+    let [relay] = warehouse.network.relay("d1", ["h1"]);
+    let (data, image) = (warehouse.network.node("d1").data.clone(), warehouse.network.path("image"));
+    warehouse.network.kill("d1");
+    assert!(std::process::Command::new("cp").arg("-a").args([&data, &image]).status().unwrap().success());
+    warehouse.network.restart("d1");
+    warehouse.hand_over(&[1, 2]);
+    warehouse.await_heard(&[1, 2]);
+    let archive_one_of_bolts = |warehouse: &Warehouse| {
+        let at = warehouse.send(0, &[(now(), 4.375)]);
+        warehouse.network.await_source("d1", "has archived it", |it| it["archived_to"].as_i64() >= Some(at));
+    };
+    let from = now();
+    archive_one_of_bolts(&warehouse);
+
+    relay.set(Flow::Cut);
+    warehouse.network.kill("d1");
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&image, &data).unwrap();
+    warehouse.network.restart("d1");
+    warehouse.await_heard(&[0, 2]);
+    warehouse.send(0, &[(now(), 7.125)]);
+    relay.set(Flow::Open);
+    warehouse.network.await_source("d1", "has counted both", |it| it["readings"] == 2);
+    warehouse.await_heard(&[1, 2]);
+    archive_one_of_bolts(&warehouse);
+
+    warehouse.network.kill("d1");
+    let path = format!("/api/v1/history?sensor=s0&from={from}&to={}&points=1", now());
+    let greatest = |client: Client| eventually("a history", || client.get(&path).ok()?["points"][0]["max"].as_f64());
+    assert_eq!(greatest(warehouse.network.api("r1")), 7.125);
+    assert_eq!(greatest(warehouse.client("r1", 1)), 4.375, "bolt sees a reading of acme's");
+}

@@ -208,8 +208,8 @@ impl Worker {
         mut stretches: Stretches,
         share: &Share,
     ) -> tiertrack_archive::Result<Recorded> {
-        let selection =
-            self.checked().await?.select(Wanted::Sensors([sensor.into()].into()), stretches.period()).await?;
+        let archive = self.checked().await?;
+        let selection = archive.select(Wanted::Sensors([sensor.into()].into()), stretches.period()).await?;
         let selection = selection.with_later_losses().await;
         let mut has_unlabelled = false;
         if share.others.is_empty() {
@@ -218,10 +218,13 @@ impl Worker {
                 points.into_iter().for_each(|point| stretches.add(point.time, point.value));
             }
         } else {
+            let life = archive.fleet_history(|name| name == sensor).await?.remove(sensor);
+            let life = life.unwrap_or_else(|| tiertrack_archive::Life::unknown(sensor));
             let mut rows = pin!(selection.unsorted_rows(sensor));
             while let Some(rows) = rows.try_next().await? {
                 has_unlabelled |= rows.iter().any(|row| row.fleet.is_none());
-                let own = rows.iter().filter(|row| row.fleet.is_some_and(|fleet| share.has(&row.depot, fleet)));
+                let own =
+                    rows.iter().filter(|row| life.fleet_of(row).is_some_and(|fleet| share.has(&row.depot, fleet)));
                 own.for_each(|row| stretches.add(row.point.time, row.point.value));
             }
         }
