@@ -16,7 +16,7 @@ use tiertrack_protocol::history::{Block, Head};
 use tiertrack_protocol::message::RootToHub;
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::HISTORY_RETRY;
-use tiertrack_query::{HubId, Problems, Time};
+use tiertrack_query::{DepotId, HubId, Problems, Time};
 
 use super::State;
 use super::forks::Taking;
@@ -43,6 +43,9 @@ pub(super) struct Gathering {
     /// The hubs that have named a depot which the catalog did not have as working then.
     #[serde(default)]
     pub put_off: BTreeSet<HubId>,
+    /// Retired depots that have turned up while changes were barred. They do not ask to be revived.
+    #[serde(default)]
+    pub turned_up: BTreeSet<DepotId>,
     /// From a restore, until the history is known to be whole.
     #[serde(default)]
     pub witnesses: Option<Witnesses>,
@@ -122,6 +125,11 @@ impl State {
             self.registry.moves.note_link(self.catalog.fleet_version);
             self.restart_arrears();
             std::mem::take(&mut self.gathering.put_off).into_iter().for_each(|hub| self.ask_for_retired(hub));
+        }
+        for depot in std::mem::take(&mut self.gathering.turned_up) {
+            if self.is_in_arrears(depot) {
+                self.revive_with_depot(depot);
+            }
         }
     }
 

@@ -29,9 +29,14 @@ impl State {
 
     /// Call before a retired depot that was let go is placed again.
     pub(super) fn revive_with_depot(&mut self, depot: DepotId) {
-        let now = self.ticked_at.unwrap_or(0);
-        let gone = self.catalog.gone_with(depot, self.cursor(depot).fleet, now);
-        if !self.is_as_release_0_4 {
+        if self.is_as_release_0_4 {
+            return;
+        }
+        if self.gathering.bars_changes {
+            self.gathering.turned_up.insert(depot);
+        } else {
+            let now = self.ticked_at.unwrap_or(0);
+            let gone = self.catalog.gone_with(depot, self.cursor(depot).fleet, now);
             self.revive(depot, &Vec::from_iter(gone.into_iter().map(|no| (no, now))));
         }
     }

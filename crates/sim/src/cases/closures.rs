@@ -300,6 +300,24 @@ fn a_query_that_is_newer_than_a_retirement_has_the_readings_that_count_later() {
     assert_eq!(total(&mut world), 1.0, "a newer query leaves it out");
 }
 
+#[test]
+fn a_newer_query_has_the_readings_of_a_retired_depot_that_turns_up_while_a_hub_is_awaited() {
+    for hub in [0, 1].map(Node::Hub) {
+        let mut world = network();
+        play(&mut world, &[(CUT, 0), (RETIRE, 30_000)]);
+        let time = world.control.time(world.now);
+        fixtures::put_query(&mut world, time, fixtures::count(10_000));
+        world.run_for(30_000).unwrap();
+        read(&mut world, FRIDGE);
+        play(&mut world, &[(Action::BackupRoots, 0), (Action::Kill { node: hub }, 0), (Action::RestoreRoots, 0)]);
+        after(&mut world, MEND, 40_000);
+        assert!(world.control.state.is_gathering());
+        after(&mut world, Action::Start { node: hub }, 90_000);
+        assert_eq!(tallies(&world)[0], (1, 0));
+        assert_eq!(total(&mut world), 1.0, "a newer query leaves it out");
+    }
+}
+
 /// That release may have answered for it, and kept no record of that.
 #[test]
 fn a_stay_that_release_0_4_had_closed_counts_nothing_more() {

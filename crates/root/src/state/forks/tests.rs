@@ -1,5 +1,6 @@
 //! Two sets of roots go on from one backup, and each is then shown the other's history.
 
+use tiertrack_protocol::history::Act;
 use tiertrack_protocol::maintenance::{Maintenance, MaintenanceWindow};
 use tiertrack_protocol::{Role, Token};
 use tiertrack_query::{Catalog, Extremes, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText};
@@ -72,6 +73,21 @@ fn of_a_fork_whose_change_conflicts_only_what_stands_alone_is_taken() {
         assert!(merged.is_revoked(7) && merged.authorize(&[2; 32]).is_none());
         assert_eq!((merged.catalog.version, merged.shares(other.history().head())), (one.catalog.version, None));
     }
+}
+
+/// The rule should be taken, since no operator has made another change.
+#[test]
+fn known_issue_a_revival_keeps_out_the_changes_of_a_hub_that_was_given_up() {
+    let sensors = vec![FleetSensor { name: "s".into(), depot: "e".into(), labels: Vec::new() }];
+    let fleets = [Fleet { sensors, ..fleet(&["d", "e"]) }, fleet(&["d"])];
+    let backup = after(&founded(), 1, fleets.map(|it| Change::ApplyFleet(it.into())));
+    let text = RuleText { when: "value > 8".into(), held_for: "5s".into(), ..RuleText::default() };
+    let other = after(&backup, 2, [Change::PutRule { name: "warm".into(), text }]);
+    let takes_the_rule = |state: &State| shown(state, &other, 16).catalog.rules.named("warm").is_some();
+    let mut one = after(&backup, 3, []);
+    assert!(takes_the_rule(&one));
+    assert!(one.change_unasked(3, Act::Revived { depot: 1, sensors: vec![(0, 9)] }));
+    assert!(!takes_the_rule(&one), "it is fixed");
 }
 
 fn make(state: &mut State, time: i64, change: Change) {

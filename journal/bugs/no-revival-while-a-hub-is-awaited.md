@@ -1,0 +1,15 @@
+# A retired depot that turned up while a hub was awaited was never revived
+
+**Found by** a review of the fix for old labels, on real processes.
+
+**How it showed.** A depot was retired while cut off, and a query and a rule were added. It linked while restored roots awaited a hub. Its 8 readings counted, but the query had none of them, and its excursion was never listed.
+
+**Cause.** `revive` does nothing while changes are barred, since a depot that asks will ask again. A retired depot does not ask, and the roots tried only once, as they readmitted it.
+
+**Fix.** The roots note each such depot, and revive it in the step that ends the wait. Reviving every depot in arrears would need no note, but would also change the catalog for those that never turn up.
+
+**What is left.** From reading: a restore from a backup that was taken during that wait forgets the note. During an upgrade's wait reports are taken, so they may come before the revival.
+
+**Cost.** One more field in the snapshot.
+
+**Test.** `a_newer_query_has_the_readings_of_a_retired_depot_that_turns_up_while_a_hub_is_awaited`.
