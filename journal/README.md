@@ -312,6 +312,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [Upgrading to release 0.4.0, and installing it](runs/release-0.4.0-trials.md)
 - [The first fixes for 0.5, and their second readings](runs/first-fixes-of-0.5.md)
 - [The fixes of 0.5 that changed the protocol](runs/protocol-fixes-of-0.5.md)
+- [Fixes of histories, labels and starvation for 0.5](runs/later-fixes-of-0.5.md)
 
 ## Terms
 
