@@ -12,6 +12,7 @@ All runs are of debug builds, on a machine that was compiling meanwhile.
 | [A review of merged histories](review-of-merged-histories.md) | Five bugs, of which two are fixed |
 | [A review of old labels](review-of-old-labels.md) | Six bugs, of which three are fixed. Two changes to judges that it refused are still in: `lists_destroyed`, and reading `revived` from the catalog |
 | `.ci/run` at ff5a6cb6 | Five of 2,469 tests failed: two races, a link, the recorded wire and the open plans. So its seeds did not run |
+| `.ci/run` at 87004099 | Stopped at three transcripts, in which signing sensors' names adds 0.6 to 4% to depots' reports. They were recorded again |
 | `bench chaos --hubs 3 --seconds 60`, twice | No violations |
 | `scale` at one hub, five times | The first four never started, since the lab and the program were of different wires. With matching builds it had no violations |
 
