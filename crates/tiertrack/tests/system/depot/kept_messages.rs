@@ -153,3 +153,28 @@ fn known_issue_a_kept_message_is_read_by_the_last_mapping_of_an_outage() {
     await_count(&network, 1);
     assert_eq!(values(&network), ["a=4"], "it has the later conversion");
 }
+
+/// What has counted, if the webhook's values change while `v` is still read as `t1`.
+fn after_a_change_of_paths(path: &str, body: &str) -> Vec<String> {
+    let mut network = start_cut_off();
+    let mappings = format!("named = {{ webhook = true, values = [{path}, {{ path = 'z', sensor = 'z' }}] }}");
+    apply(&network, &[("sensors.csv", &with(&["new", "z"])), ("mappings.toml", &mappings)]);
+    hook(&network, "named", body);
+    heal(&mut network);
+    until("the kept message has been read again", || values(&network).iter().any(|it| it == "z=9"));
+    values(&network)
+}
+
+#[test]
+#[should_panic(expected = "it counts under both names")]
+fn known_issue_a_kept_reading_counts_twice_if_its_sensor_is_renamed_and_converted_at_once() {
+    let counted = after_a_change_of_paths("{ path = 'v', sensor = 'new', scale = 2 }", r#"{"v": 1, "z": 9}"#);
+    assert_eq!(counted, ["t1=1", "z=9"], "it counts under both names");
+}
+
+#[test]
+#[should_panic(expected = "it has been dropped")]
+fn known_issue_a_kept_reading_is_dropped_if_it_equals_that_of_a_sensor_that_gave_way() {
+    let counted = after_a_change_of_paths("{ path = 'w', sensor = 'new' }", r#"{"v": 1, "w": 1, "z": 9}"#);
+    assert_eq!(counted, ["new=1", "t1=1", "z=9"], "it has been dropped");
+}
