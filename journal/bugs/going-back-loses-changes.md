@@ -1,6 +1,6 @@
 # Going back to 0.4.0 loses a rule that was put after a note
 
-It is [open](../../docs/known-issues/lost-or-doubled/going-back-to-0.4.0-loses-changes-since-the-upgrade.md).
+It is [partly open](../../docs/known-issues/lost-or-doubled/going-back-to-0.4.0-loses-changes-since-the-upgrade.md).
 
 **Found by** an outside test of upgrades.
 
@@ -9,6 +9,10 @@ A revoked token stayed revoked.
 
 **Cause.** Notes are now entries of the history, so that they outlive a restore. They are in the same chain as changes, and 0.4.0 stops at the first that it cannot decode.
 
-**Fixes to try,** neither of which has been: a second chain for what 0.4.0 does not know, or a command that writes a history with only its kinds. The first would part notes from the changes that their excursions' ids rest on.
+**Fix.** That release ignores bytes after an entry's end. So a new kind is stored behind a revocation of nothing, in `history/encoding.rs`. A second chain would have parted notes from the changes that their excursions' ids rest on.
 
-**Test.** `known_issue_going_back_to_0_4_loses_the_changes_after_a_note` decodes by the shapes of 0.4.0, and runs no program of it.
+**Cost.** Four bytes for each such entry, and a line in the audit log of 0.4.0 that says that nothing was revoked again.
+
+**What is left.** A revival of retired sensors makes a version of the catalog that 0.4.0 cannot make, so it cannot be passed over.
+
+**Tests.** `release_0_4_reads_past_the_entries_that_it_does_not_know` and `known_issue_going_back_to_0_4_loses_the_changes_after_a_revival` decode by the shapes of 0.4.0, and run no program of it.

@@ -6,8 +6,7 @@
 
 **Cause.** The time up to which copies need no signature was in the roots' state alone.
 
-**Tried.** It is an entry of the catalog's history, made once every hub has been heard or given up after the upgrade. It costs tens of bytes, once.
+**Fix.** It is an entry of the catalog's history, made once no hub is awaited after the upgrade. It costs tens of bytes, once.
+The first fix made it only when a wait for hubs ended. A converted folder has no such wait, so an upgrade by restart never made it.
 
-**Test.** `roots_that_are_founded_anew_learn_how_far_an_earlier_release_left_unsigned_copies`.
-
-**What is left.** That test passes, but with real processes [the bug still shows](../../docs/known-issues/lost-or-doubled/roots-that-are-founded-anew-disown-what-0.4.0-copied.md). Why has not been traced.
+**Test.** `roots_that_are_founded_anew_learn_how_far_an_earlier_release_left_unsigned_copies`, for both ways to upgrade.

@@ -7,9 +7,9 @@ It then lost its disk, refused the hubs' copies and stayed stale. With a clock o
 
 **Cause.** Copies need no signature up to the roots' time at the upgrade, plus a day. That is compared with log times, which can be further ahead.
 
-**Fix, in part.** The roots record how far each log was ahead at the upgrade, and the archive's readers go by that. It costs a name and a time for each such depot, once.
+**Fix.** The roots record how far each log was ahead at the upgrade, if by over ten minutes. The archive's readers go by that, and so do depots and hubs, since every warrant carries the list.
+A depot's own time would not do: a hub also checks copies of depots for which it sees no warrant.
 
-**What is left.** Warrants still carry the one time of the whole network, so [the depot still refuses its copies](../../docs/known-issues/stuck-or-late/an-upgrade-disowns-the-copies-of-a-log-that-is-over-a-day-ahead.md).
-Each could carry its depot's own time. But a hub keeps only the last warrant's, for all depots, and would have to keep one for each. That has not been tried.
+**Cost.** A name and a time for each such depot, once for each link.
 
-**Test.** `known_issue_an_upgrade_disowns_the_copies_of_a_log_that_is_ahead` is expected to fail. The readers' part has no test.
+**Test.** `an_upgrade_believes_the_copies_of_a_log_that_is_ahead` checks the warrant. What hubs, depots and readers make of it has no test.

@@ -10,3 +10,5 @@
 [The two are still joined](../../docs/known-issues/lost-or-doubled/an-upgrade-from-0.3.0-joins-excursions-that-a-relabel-had-cut.md). Keeping them apart needs the catalog to say that a relabel of that release cuts every run.
 
 **Test.** `an_upgrade_keeps_the_note_on_an_excursion_that_a_relabel_began`. It runs no program of 0.3.0: it leaves the note waiting as a conversion does.
+
+**Next to try,** and not built: have `Catalog::run_numbers` part a stay at every relabel up to the version of the conversion. The catalog is stored in the history's first entry, so it can take no new field. That version must be saved in the roots' state, and in `Act::Upgraded`.

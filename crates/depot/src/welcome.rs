@@ -48,7 +48,9 @@ impl<L: Log> Depot<L> {
         }
         let config = self.with_known_branches(config);
         self.note_edition(welcome.warrant.as_deref());
-        self.signer.unsigned_to = welcome.warrant.as_ref().map_or(self.signer.unsigned_to, |it| it.terms.unsigned_to);
+        if let Some(warrant) = &welcome.warrant {
+            self.signer.unsigned_to = warrant.terms.unsigned_to.as_ref().map(|it| it.at(&self.notary.name()));
+        }
         self.note_write_off(now.mono, welcome.warrant.as_ref().and_then(|it| it.terms.written_off_to));
         self.supplier.welcomed(conn);
         self.archiver.welcomed(&welcome);

@@ -3,8 +3,10 @@
 //! Any key that the network has issued under the depot's name will do, since a machine that replaces a lost one has a new key.
 //! That includes a revoked key: what it signed may well be true, and may have counted.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tiertrack_query::{Batch, Mark, Stretch, Time};
 use tiertrack_records::fetch::{Answer, Ask, Totals};
 use tiertrack_records::proof::{Chain, Run, runs};
@@ -43,6 +45,22 @@ fn parts_of(totals: &Totals) -> Option<(&[u8], Signature)> {
 /// The serial of the key that they say they are signed with.
 pub fn signer_of(totals: &Totals) -> Option<u64> {
     parts_of(totals).map(|(_, signature)| signature.serial)
+}
+
+/// The log times up to which hubs and the archive may have copies from an earlier release, which signed nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsigned {
+    pub to: Time,
+    /// Later times for the few depots whose logs were ahead, by name. A hub needs them all, since it may keep a copy of any log.
+    pub ahead: BTreeMap<String, Time>,
+}
+
+impl Unsigned {
+    pub const NONE: Unsigned = Unsigned { to: -1, ahead: BTreeMap::new() };
+
+    pub fn at(&self, depot: &str) -> Time {
+        self.ahead.get(depot).map_or(self.to, |&own| own.max(self.to))
+    }
 }
 
 /// Tells what one depot has made from what others say that it has.

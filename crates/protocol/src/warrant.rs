@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Branch, Time};
 
+use crate::authorship::Unsigned;
 use crate::inquiry::Question;
 use crate::message::ProcessId;
 use crate::relay::Relayed;
@@ -38,8 +39,8 @@ pub struct Terms {
     pub nonce: Option<Nonce>,
     /// The network's time when it was signed, if it was asked for and the roots had one.
     pub wall: Option<Time>,
-    /// Hubs and the archive may have unsigned copies of logs up to this log time, from an earlier release.
-    pub unsigned_to: Option<Time>,
+    /// Only in a network that has run an earlier release.
+    pub unsigned_to: Option<Unsigned>,
     /// An operator has discarded all that was pending at this log time, while the depot was retired and away.
     pub written_off_to: Option<Time>,
 }

@@ -10,7 +10,7 @@ use crate::Hub;
 impl Hub {
     /// Until it has heard from the roots it refuses nothing. A depot checks what it fetches for itself.
     pub(crate) fn authorship(&self, depot: &str) -> Authorship {
-        let unsigned_to = self.copy.unsigned_to.unwrap_or(Time::MAX);
+        let unsigned_to = self.copy.unsigned_to.as_ref().map_or(Time::MAX, |it| it.at(depot));
         Authorship { notary: self.notary.clone(), depot: depot.to_owned(), unsigned_to }
     }
 

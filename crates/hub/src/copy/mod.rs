@@ -61,8 +61,8 @@ pub(crate) struct Copying {
     /// Those that it was not given, and that fail in the next step.
     turned_away: Vec<Purpose>,
     faults: Faults,
-    /// As in [`tiertrack_protocol::authorship::Authorship`], once the roots have said.
-    pub unsigned_to: Option<tiertrack_query::Time>,
+    /// Once the roots have said.
+    pub unsigned_to: Option<tiertrack_protocol::authorship::Unsigned>,
 
     /// By the depot's link.
     turns: BTreeMap<Conn, Turn>,

@@ -6,6 +6,7 @@ use crate::Hub;
 use crate::cohort::member::Member;
 use std::sync::Arc;
 use tiertrack_protocol::Silent;
+use tiertrack_protocol::authorship::Unsigned;
 use tiertrack_protocol::message::{HubToDepot, Welcome};
 use tiertrack_protocol::timing::{ANSWER, BURST_WAIT, GATHER};
 use tiertrack_protocol::validate::Fault;
@@ -57,7 +58,9 @@ impl Hub {
         let staged_through = member.map(|it| it.staged_through).or(link.session.place().map(|it| it.staged_through));
         let staged_through = staged_through.flatten().filter(|&time| time > cursor.time);
         let warrant = member.map(|it| &it.warrant).or(link.session.place().map(|it| &it.warrant)).cloned().flatten();
-        self.copy.unsigned_to = warrant.as_ref().map(|it| it.terms.unsigned_to.unwrap_or(-1)).or(self.copy.unsigned_to);
+        if let Some(warrant) = &warrant {
+            self.copy.unsigned_to = Some(warrant.terms.unsigned_to.clone().unwrap_or(Unsigned::NONE));
+        }
         let config = link.config.clone().expect("a member and a place each come with a config");
         let (digest, config) = (config.digest, Some(config).filter(|config| has != Some(config.digest)));
         let (session, tuning, restore_id) = (link.session(), self.tuning, self.restore_id);

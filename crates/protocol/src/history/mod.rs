@@ -3,6 +3,7 @@
 //! Each [`Entry`] is deflated and cut into [`Block`]s, and each block has the hash of the one before. So a hub keeps, sends and compares
 //! a history without reading it, and a fleet of any size travels in parts that can each be checked as they come.
 
+mod encoding;
 mod entry;
 
 use std::sync::Arc;
@@ -91,7 +92,7 @@ impl History {
     /// Drops any unfinished entry first.
     pub fn append(&mut self, entry: &Entry) {
         self.truncate(self.whole().len());
-        let plain = postcard::to_stdvec(entry).expect("an entry can be serialised");
+        let plain = entry.to_bytes();
         let deflated = miniz_oxide::deflate::compress_to_vec(&plain, 3);
         let mut parts = deflated.chunks(BLOCK_BYTES).peekable();
         while let Some(part) = parts.next() {
@@ -134,7 +135,7 @@ impl History {
 pub fn entries_in(blocks: &[Block]) -> impl DoubleEndedIterator<Item = Option<Entry>> {
     blocks.split_inclusive(|block| block.is_last).map(|blocks| {
         let deflated = Vec::from_iter(blocks.iter().map(|block| &block.bytes[..])).concat();
-        postcard::from_bytes(&miniz_oxide::inflate::decompress_to_vec(&deflated).ok()?).ok()
+        Entry::from_bytes(&miniz_oxide::inflate::decompress_to_vec(&deflated).ok()?)
     })
 }
 

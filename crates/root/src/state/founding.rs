@@ -145,23 +145,32 @@ mod tests {
             state.apply(Command::Found { catalog, tuning, admin, time });
             state
         };
-        let (mut upgraded, mut anew) = (found(1), found(2));
-        upgraded.gathering = Gathering::after_restore();
-        upgraded.allow_unsigned_copies(5000);
-        upgraded.give_up_on_hubs("operator".into(), 5000, vec!["h".into()]);
-        anew.take_own_history(Some(upgraded.history_head()), upgraded.history().blocks().to_vec());
-        assert_eq!(anew.unsigned_to(), Some(86_405_000));
+        for is_from_a_backup in [true, false] {
+            let (mut upgraded, mut anew) = (found(1), found(2));
+            upgraded.gathering = Gathering::after_restore();
+            if is_from_a_backup {
+                upgraded.allow_unsigned_copies(5000);
+            }
+            upgraded.give_up_on_hubs("operator".into(), 5000, vec!["h".into()]);
+            if !is_from_a_backup {
+                upgraded.allow_unsigned_copies(5000);
+                upgraded.depots[0].reported.cursor.time = 4000;
+                upgraded.tend_hubs(tiertrack_protocol::timing::TICK);
+            }
+            anew.take_own_history(Some(upgraded.history_head()), upgraded.history().blocks().to_vec());
+            assert_eq!(anew.unsigned_to(), Some(86_405_000), "from a backup: {is_from_a_backup}");
+        }
     }
 
     #[test]
-    #[should_panic(expected = "its own copies need a signature")]
-    fn known_issue_an_upgrade_disowns_the_copies_of_a_log_that_is_ahead() {
+    fn an_upgrade_believes_the_copies_of_a_log_that_is_ahead() {
         let (mut state, three_days) = (State::default(), 3 * 86_400_000);
         state.apply(parts(1).remove(0));
         state.depots[0].reported.cursor.time = three_days;
         state.allow_unsigned_copies(5000);
-        let warrant = state.warrant(0, None).unwrap();
-        assert!(warrant.terms.unsigned_to >= Some(three_days), "its own copies need a signature");
+        let unsigned = state.warrant(0, None).unwrap().terms.unsigned_to.clone().unwrap();
+        assert!(unsigned.at("d") >= three_days, "its own copies need a signature");
+        assert_eq!(unsigned.at("another"), 86_405_000);
     }
 
     #[test]

@@ -447,6 +447,7 @@ impl State {
                 self.declare_down(hub, "it has no link");
             }
         }
+        self.record_upgrade_of_folder();
         self.forget_listed();
         self.placement.renew_calls_home(self.is_behind);
         self.place_depots();

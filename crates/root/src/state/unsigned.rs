@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use tiertrack_protocol::authorship::Unsigned;
 use tiertrack_protocol::history::Act;
 use tiertrack_query::{Millis, Time};
 
@@ -10,13 +11,15 @@ use super::State;
 
 /// Hubs of the earlier release may take reports for a while after the roots' data has been converted.
 const UPGRADE_TAKES: Millis = 86_400_000;
+/// Every warrant names the logs that were further ahead than this. The rest can spare it from their day.
+const USUAL_LEAD: Millis = 600_000;
 
 impl State {
     /// Call when it has been converted from an earlier release's.
     pub fn allow_unsigned_copies(&mut self, now: Time) {
         let now = self.ticked_at.map_or(now, |at| at.max(now));
         let reached = self.depots.iter().map(|depot| depot.reported.cursor).map(|it| it.time.max(it.newest));
-        let ahead = self.catalog.depots.iter().zip(reached).filter(|it| it.1 > now);
+        let ahead = self.catalog.depots.iter().zip(reached).filter(|it| it.1 > now + USUAL_LEAD);
         self.unsigned_ahead = ahead.map(|(entry, time)| (entry.name.clone(), time + UPGRADE_TAKES)).collect();
         self.unsigned_to = Some(now + UPGRADE_TAKES);
         self.has_unrecorded_upgrade = true;
@@ -30,11 +33,23 @@ impl State {
         }
     }
 
+    /// Call at each tick. A converted folder waits for no hub, but roots that cover nothing may have yet to hear of an earlier founding.
+    pub(super) fn record_upgrade_of_folder(&mut self) {
+        let covers_any = || self.depots.iter().any(|it| it.reported.cursor.covered_to().is_some());
+        if self.has_unrecorded_upgrade && !self.gathering.bars_changes && covers_any() {
+            self.record_any_upgrade();
+        }
+    }
+
     pub(super) fn recall_upgrade(&mut self, unsigned_to: Time, ahead: BTreeMap<String, Time>) {
         self.unsigned_to = self.unsigned_to.max(Some(unsigned_to));
         for (depot, time) in ahead {
             self.unsigned_ahead.entry(depot).and_modify(|known| *known = time.max(*known)).or_insert(time);
         }
+    }
+
+    pub(super) fn unsigned(&self) -> Option<Unsigned> {
+        self.unsigned_to.map(|to| Unsigned { to, ahead: self.unsigned_ahead.clone() })
     }
 
     /// Later times than [`State::unsigned_to`], for the depots whose logs or readings were ahead at the conversion.

@@ -27,7 +27,7 @@ impl State {
             covered_to: self.cursor(depot).time,
             reach: self.reach(depot),
             nonce,
-            unsigned_to: self.unsigned_to,
+            unsigned_to: self.unsigned(),
             written_off_to: self.depots[depot as usize].written_off_to,
             ..Terms::default()
         };

@@ -1,0 +1,36 @@
+//! An entry's bytes, before they are deflated.
+//!
+//! Roots that go back to release 0.4.0 stop at the first entry that they cannot decode, but ignore bytes after an entry's end. So an act
+//! that they do not know follows a revocation of nothing, and they go on to the changes after it.
+
+use super::{Act, Entry, Revocations};
+
+impl Act {
+    /// A later kind that makes a version of the catalog cannot be passed over, since every change after it rests on that.
+    fn is_passed_over_by_release_0_4(&self) -> bool {
+        use Act::{CreateToken, Join, LetGo, Released, RevokeAgain, RevokeCertificate, RevokeToken};
+        let is_of_access =
+            matches!(self, CreateToken { .. } | RevokeToken { .. } | RevokeCertificate { .. } | RevokeAgain(_));
+        !(self.changes_catalog() || is_of_access || matches!(self, LetGo { .. } | Join { .. } | Released { .. }))
+    }
+}
+
+impl Entry {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let Entry { version, time, who, branch, act } = self;
+        let bytes = match act.is_passed_over_by_release_0_4() {
+            true => postcard::to_stdvec(&(version, time, who, branch, Act::RevokeAgain(Revocations::default()), act)),
+            false => postcard::to_stdvec(self),
+        };
+        bytes.expect("an entry can be serialised")
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Entry> {
+        match postcard::take_from_bytes::<Entry>(bytes).ok()? {
+            (entry @ Entry { act: Act::RevokeAgain(_), .. }, rest @ [_, ..]) => {
+                Some(Entry { act: postcard::from_bytes(rest).ok()?, ..entry })
+            }
+            (entry, _) => Some(entry),
+        }
+    }
+}
