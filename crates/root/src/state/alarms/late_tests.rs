@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tiertrack_protocol::Tuning;
 use tiertrack_protocol::time::Mono;
 use tiertrack_query::{
@@ -34,9 +34,13 @@ const SELECTED: [&str; 12] = [
 ];
 
 /// The state once a reading that is this old has been entered.
-fn after_reading(selected: &str, (every, over): (&str, Option<&str>), age: Time) -> State {
+fn after_reading(selected: &str, window: (&str, Option<&str>), age: Time) -> State {
+    after_reading_under(json!({"above": 0.5}), selected, window, age)
+}
+
+fn after_reading_under(alarm: Value, selected: &str, (every, over): (&str, Option<&str>), age: Time) -> State {
     let sql = format!("SELECT {selected} FROM readings WHERE value BETWEEN -50 AND 50");
-    let text = json!({"sql": sql, "every": every, "over": over, "within": 1, "alarm": {"above": 0.5}});
+    let text = json!({"sql": sql, "every": every, "over": over, "within": 1, "alarm": alarm});
     let fleet = Fleet {
         hubs: vec![FleetHub { name: "h".into(), address: None }],
         depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: vec![] }],
@@ -112,4 +116,14 @@ fn a_reading_that_puts_a_rows_only_window_past_its_limit_just_after_its_end_rais
     for selected in SELECTED {
         assert!(has_alarm(&after_reading(selected, ("10s", Some("10s")), 2000)), "{selected} raised nothing");
     }
+}
+
+/// The window ends as usual, and is short of readings only because the network is younger than it.
+#[test]
+#[should_panic(expected = "nothing was late")]
+fn known_issue_a_window_that_began_before_its_sensors_is_too_late() {
+    let raises =
+        |below| has_alarm(&after_reading_under(json!({"below": below}), "count(*)", ("10s", Some("10s")), 2000));
+    assert!(!raises(1), "it is within its limit");
+    assert!(!raises(15), "nothing was late");
 }
