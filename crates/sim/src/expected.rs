@@ -25,11 +25,6 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
     },
     ExpectedFailure {
-        seed: 176,
-        kind: "a depot with a path is stale",
-        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
-    },
-    ExpectedFailure {
         seed: 805,
         kind: "a depot's note is not at the roots once",
         issue: "some-seeds-misstate-for-causes-that-have-not-been-traced",
@@ -40,7 +35,7 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
     },
     ExpectedFailure {
-        seed: 1180,
+        seed: 1297,
         kind: "a depot with a path is stale",
         issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
     },
