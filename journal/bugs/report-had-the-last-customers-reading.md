@@ -6,7 +6,7 @@
 
 **Cause.** The reading that stands as a period starts was taken whatever its labels. Reading the code showed a second way: an excursion that spans the handover brought its least and greatest value from the control room.
 
-**Fix.** That reading stands only under its own labels. An excursion that may be partly another's gets its values from the section's readings, and has no notes if it has none of those.
+**Fix.** That reading stands only under its own labels. An excursion that may be partly another's gets its values from the section's readings, and has no notes if it has none of those. [That still let notes through](report-quoted-another-customers-note.md).
 
 **Cost.** Such a report begins with a gap, until the new customer's first reading.
 

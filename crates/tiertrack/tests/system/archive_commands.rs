@@ -103,7 +103,8 @@ fn root_with_excursions() -> String {
     };
     let listener = RUNTIME.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    RUNTIME.spawn(axum::serve(listener, Router::new().route("/api/v1/excursions", get(list))).into_future());
+    let routes = Router::new().route("/api/v1/whoami", get(Json(json!({"name": "ana", "role": "view"}))));
+    RUNTIME.spawn(axum::serve(listener, routes.route("/api/v1/excursions", get(list))).into_future());
     url
 }
 

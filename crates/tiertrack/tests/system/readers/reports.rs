@@ -4,28 +4,113 @@ use std::ops::Range;
 
 use axum::routing::get;
 use axum::{Json, Router};
-use serde_json::json;
+use serde_json::{Value, json};
 use tiertrack_protocol::rejections::Reason;
 use tiertrack_query::{Record, Time};
 
 use super::past::{MINUTE, Past, assert_has, hour, steady};
 use crate::common::RUNTIME;
 
+const DEPOT_HEADER: &str = "tiertrack-depot";
 const ACME: &str = "sensor,depot,customer,period s,d0,acme,15m";
 const BULK: &str = "sensor,depot,customer,period s,d0,bulk,15m";
 
-/// The only section of one customer's report, with a root that lists an excursion from 9 to 30 degrees in these hours.
-fn with_excursion(past: &Past, customer: &str, hours: Range<i64>, period: &Range<Time>) -> String {
-    let list = json!({"next": null, "excursions": [{"rule": "heat", "start": hour(hours.start), "end": hour(hours.end),
-        "cut": false, "min": 9, "max": 30, "acknowledgements": [{"by": "acme", "at": 0, "note": "Stock destroyed"}]}]});
+/// From 9 to 30 degrees in these hours, with one note.
+fn excursion(hours: Range<i64>) -> Value {
+    json!({"rule": "heat", "start": hour(hours.start), "end": hour(hours.end), "cut": false, "min": 9, "max": 30,
+        "acknowledgements": [{"by": "annika", "at": 0, "note": "Stock destroyed"}]})
+}
+
+/// A root that lists these for a token with those labels.
+fn root_with(excursions: &[Value], only: Value) -> Router {
+    Router::new()
+        .route("/api/v1/excursions", get(Json(json!({"next": null, "excursions": excursions}))))
+        .route("/api/v1/whoami", get(Json(json!({"name": "ben", "role": "view", "only": only}))))
+}
+
+fn report_from(node: Router, past: &Past, subject: [&str; 2], period: &Range<Time>) -> Vec<String> {
     let listener = RUNTIME.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let (url, token) = (format!("http://{}", listener.local_addr().unwrap()), tempfile::NamedTempFile::new().unwrap());
-    RUNTIME.spawn(axum::serve(listener, Router::new().route("/api/v1/excursions", get(Json(list)))).into_future());
+    RUNTIME.spawn(axum::serve(listener, node).into_future());
     std::fs::write(&token, "token").unwrap();
-    let options =
-        ["--label", &format!("customer={customer}"), "--url", &url, "--token-file", token.path().to_str().unwrap()];
-    let [section] = past.report(&options, period).try_into().unwrap();
+    past.report(&[subject, ["--url", &url], ["--token-file", token.path().to_str().unwrap()]].concat(), period)
+}
+
+/// The only section of one customer's report, with a root that lists an excursion in these hours.
+fn with_excursion(past: &Past, customer: &str, hours: Range<i64>, period: &Range<Time>) -> String {
+    let (root, label) = (root_with(&[excursion(hours)], json!({})), format!("customer={customer}"));
+    let [section] = report_from(root, past, ["--label", &label], period).try_into().unwrap();
     section
+}
+
+/// It reads 30 for four hours, and then 9 for four more, as the fleet has it next.
+fn handed_over(next: &str) -> Past {
+    let mut past = Past::new(ACME);
+    past.upload("s", hour(4) - 1, steady(0..4, 30));
+    past.apply(hour(4), next);
+    past.upload("s", hour(8), steady(4..8, 9));
+    past
+}
+
+#[test]
+fn a_report_quotes_no_note_that_may_be_another_customers() {
+    let (mut past, whole) = (handed_over(BULK), hour(0)..hour(8));
+    past.archive_to(hour(8));
+    for (customer, own) in [("acme", 1..3), ("bulk", 5..7)] {
+        let section = with_excursion(&past, customer, 3..6, &whole);
+        assert!(!section.contains("Stock") && !section.contains("annika"), "{section}");
+        assert_has(&section, &["Excursions: 1", "in this section 1970-01-01 00:00:00 Withheld"]);
+        assert_has(&with_excursion(&past, customer, own, &whole), &["annika", "Stock destroyed"]);
+    }
+}
+
+#[test]
+fn a_report_has_no_rejected_value_that_may_be_another_customers() {
+    let (mut past, reason) = (handed_over(BULK), Reason::InvalidValue as u8);
+    let (first, last) = (hour(4) - MINUTE, hour(4) + MINUTE);
+    past.note(
+        "d0",
+        hour(8),
+        Record::Rejected { sensor: 1, reason, count: 3, first, last, least: 0, greatest: 777_000 },
+    );
+    past.archive_to(hour(8));
+    assert_has(&past.report(&["--sensor", "s"], &(hour(0)..hour(8)))[1], &["0 to 777"]);
+    let [section] = past.report(&["--label", "customer=bulk"], &(hour(0)..hour(8))).try_into().unwrap();
+    assert!(section.contains("Withheld") && !section.contains("777"), "{section}");
+}
+
+#[test]
+fn a_report_does_not_deny_excursions_that_its_token_cannot_see() {
+    let (by_name, whole) = (["--sensor", "s"], hour(0)..hour(8));
+    let counts = |sections: Vec<String>| {
+        let count = |it: &String| it.split("Excursions: ").nth(1).unwrap().split(" Rule").next().unwrap().to_owned();
+        Vec::from_iter(sections.iter().map(count))
+    };
+    let lacks = |count, only| format!("{count} Some may be missing, since the token sees only sensors with {only}.");
+    let [mut relabelled, mut moved] = [BULK, &ACME.replace("d0", "d1")].map(handed_over);
+    relabelled.archive_to(hour(8));
+    moved.archive_to(hour(8));
+
+    let found = report_from(root_with(&[], json!({"customer": "bulk"})), &relabelled, by_name, &whole);
+    assert_eq!(counts(found), [lacks("unknown", "customer=bulk"), "0".into()]);
+    let at_d1 = || root_with(&[excursion(5..6)], json!({"depot": "d1"}));
+    assert_eq!(counts(report_from(at_d1(), &moved, by_name, &whole)), [lacks("at least 1", "depot=d1")]);
+    assert_eq!(counts(report_from(at_d1(), &moved, ["--depot", "d1"], &whole)), ["1"]);
+    assert_eq!(counts(report_from(root_with(&[], json!({"sensor": "s"})), &moved, by_name, &whole)), ["0"]);
+
+    let depot = root_with(&[], json!({})).route("/-/healthy", get(([(DEPOT_HEADER, "d1")], "")));
+    assert_has(&report_from(depot, &moved, by_name, &whole)[0], &["Excursions: unknown", "a depot was asked"]);
+}
+
+#[test]
+fn an_excursion_whose_values_the_root_withholds_has_those_of_its_section() {
+    let (mut past, mut narrowed) = (handed_over(BULK), excursion(3..6));
+    past.archive_to(hour(8));
+    (narrowed["min"], narrowed["max"]) = (Value::Null, Value::Null);
+    narrowed["acknowledgements"] = json!([{"by": "", "at": 0, "note": ""}]);
+    let root = root_with(&[narrowed], json!({"customer": "bulk"}));
+    let sections = report_from(root, &past, ["--sensor", "s"], &(hour(0)..hour(8)));
+    assert_has(&sections[1], &["9 to 9 in this section 1970-01-01 00:00:00 Withheld"]);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use futures_util::TryStreamExt;
 use tiertrack_archive::{self as archive, Point, Ranges, Row, Selection};
+use tiertrack_protocol::Selector;
 use tiertrack_query::{Millis, Time};
 
 use super::figures::{longest_wait, usual_wait};
@@ -102,6 +103,21 @@ impl Life {
         let in_folder = self.in_folder.filter(|_| self.past.subjects.is_empty());
         let described = during.map(|era| &*self.past.subjects[era.subject].depot);
         described.chain(in_folder.map(|guise| self.guises[guise].labels["depot"].as_str()))
+    }
+
+    /// Whether the fleet's history shows that all of a share is under a token's labels. A fleet folder cannot show that.
+    pub fn is_under(&self, only: &Selector, subject: &Subject, share: &Share) -> bool {
+        let (span, subjects) = (share.span(), &self.past.subjects);
+        let mut depots = BTreeSet::from_iter(self.depots_in(&span).filter(|depot| subject.has_depot(depot)));
+        depots.extend(share.depots.iter().map(|it| &**it));
+        let alike = subjects.iter().zip(&self.guise_of).filter(|it| *it.1 == share.guise);
+        let mut own = alike.map(|it| it.0).filter(|it| depots.contains(&*it.depot)).peekable();
+        // The roots forget what a sensor had in a column that is dropped.
+        let mut since = self.past.eras.iter().filter(|era| era.times.end > span.start);
+        let columns = || only.0.keys().filter(|column| !["depot", "sensor"].contains(&column.as_str()));
+        own.peek().is_some()
+            && own.all(|it| only.admits(&it.depot, &self.past.name, it.labels.iter().map(|it| (&**it.0, &**it.1))))
+            && since.all(|era| columns().all(|column| subjects[era.subject].labels.contains_key(column)))
     }
 
     /// In order, from the beginning of time. There are none if the fleet's history is silent. A sensor that is asked for by name is never away.

@@ -4,10 +4,36 @@ use std::ops::Range;
 
 use serde::Deserialize;
 use tiertrack_archive::Point;
+use tiertrack_protocol::Selector;
 use tiertrack_query::Time;
 
 use crate::cli::operator::escape;
 use crate::client::Client;
+
+/// Which excursions the node that is asked will list. It leaves out the rest without a word.
+#[derive(Default, Deserialize)]
+pub struct Sight {
+    /// The token's labels.
+    #[serde(default)]
+    pub only: Selector,
+    #[serde(skip)]
+    is_a_depots: bool,
+}
+
+impl Sight {
+    pub fn of(node: &Client) -> anyhow::Result<Sight> {
+        Ok(Sight { is_a_depots: node.is_at_depot()?, ..serde_json::from_value(node.get("/api/v1/whoami")?)? })
+    }
+
+    /// Why a section may lack some, if it may. `is_under` says whether all of it has these labels.
+    pub fn why_fewer(&self, is_under: impl FnOnce(&Selector) -> bool) -> Option<String> {
+        if self.is_a_depots {
+            return Some("a depot was asked, which lists only its own recent ones".into());
+        }
+        (!self.only.is_all() && !is_under(&self.only))
+            .then(|| format!("the token sees only sensors with {}", self.only))
+    }
+}
 
 #[derive(Deserialize)]
 pub struct Excursion {
@@ -18,13 +44,14 @@ pub struct Excursion {
     min: Option<f64>,
     max: Option<f64>,
     pub acknowledgements: Vec<Acknowledgement>,
-    /// Some of it may have labels that the report leaves out, so its values are only those of its section.
+    /// Some of it may have labels that the report or the token leaves out, so its values are only those of its section.
     #[serde(skip)]
     pub is_shared: bool,
 }
 
 #[derive(Deserialize)]
 pub struct Acknowledgement {
+    /// Empty if the note is withheld.
     pub by: String,
     pub at: Time,
     pub note: String,
@@ -39,8 +66,10 @@ impl Excursion {
         self.min.zip(self.max)
     }
 
+    /// Takes out what may be another's. A note can speak of any part of it, whenever it was made.
     pub fn share(&mut self) {
         (self.is_shared, self.min, self.max) = (true, None, None);
+        self.acknowledgements.iter_mut().for_each(|it| (it.by, it.note) = Default::default());
     }
 
     /// Call with each of the section's readings, if it is shared.
@@ -80,5 +109,6 @@ pub fn excursions(
     let (first, last) = (period.start, period.end - 1);
     found.retain(|it| first == last || (it.start < last && it.end.is_none_or(|end| end > first || it.start == first)));
     found.reverse();
+    found.iter_mut().for_each(|it| it.is_shared = it.values().is_none());
     Ok(found)
 }

@@ -8,7 +8,7 @@ use tiertrack_query::{Millis, Time};
 
 use super::Report;
 use super::chart::chart;
-use super::excursions::Excursion;
+use super::excursions::{Acknowledgement, Excursion};
 use super::figures::{Figures, Outside};
 use super::rejected::Spell;
 use super::section::{Cause, Section};
@@ -16,9 +16,10 @@ use crate::daemon::depot::parse::Thousandths;
 use crate::utc::rfc3339;
 
 const NONE: &str = "–";
+const WITHHELD: &str = "Withheld, as perhaps about other labels";
 
 pub fn page(report: &Report) -> Markup {
-    let Report { title, archive, period, made_at, sections, is_migrated, remark_on_labels } = report;
+    let Report { title, archive, period, made_at, sections, is_migrated, remark_on_labels, only } = report;
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -35,6 +36,7 @@ pub fn page(report: &Report) -> Markup {
                     "Made at " (when(*made_at)) " by tiertrack " (env!("CARGO_PKG_VERSION")) " from " (archive) ". "
                     "Every reading used was checked against its SHA-256 checksum."
                     @if *is_migrated { " Readings that a release before 0.4 archived have the labels that their sensors had at the upgrade." }
+                    @if !only.is_all() { " Excursions were looked up with a token for sensors with " (only) "." }
                     @if let Some(remark) = remark_on_labels { " " strong { (remark) } }
                 }
                 @if sections.len() > 1 { (summary(sections)) }
@@ -63,12 +65,8 @@ fn summary(sections: &[Section]) -> Markup {
                     td { (decimal(kinetic(section))) }
                     td.flag[[figures.below, figures.above] != [Outside::default(); 2]] { (out_of_range(figures)) }
                     td.flag[!figures.gaps.is_empty()] { (span(figures.time_in_gaps())) }
-                    td.flag[excursions.as_ref().is_some_and(|found| !found.is_empty())] {
-                        @match excursions {
-                            Some(found) if found.is_empty() && figures.readings == 0 => "unknown",
-                            Some(found) => (found.len()),
-                            None => "not asked",
-                        }
+                    td.flag[section.why_fewer.is_some() || excursions.as_ref().is_some_and(|found| !found.is_empty())] {
+                        (excursion_count(section).as_deref().unwrap_or("not asked"))
                     }
                     td.flag[!rejected.is_empty()] { (count_of(rejected)) }
                 }
@@ -78,7 +76,7 @@ fn summary(sections: &[Section]) -> Markup {
 }
 
 fn section(section: &Section, whole: &Range<Time>) -> Markup {
-    let Section { sensor, depots, figures, why_less, causes, rejected, pending, excursions } = section;
+    let Section { sensor, depots, figures, why_less, causes, rejected, pending, excursions, why_fewer } = section;
     let labels = sensor.labels.iter().filter(|(column, value)| *column != "depot" && !value.is_empty());
     let depots = if depots.is_empty() { sensor.labels.get("depot").cloned() } else { Some(depots.join(", ")) };
     let about: Vec<_> = depots
@@ -127,13 +125,20 @@ fn section(section: &Section, whole: &Range<Time>) -> Markup {
                 }
             }
             @if !rejected.is_empty() { (rejected_list(rejected)) }
-            @match excursions {
-                Some(found) if found.is_empty() && figures.readings == 0 => h3 { "Excursions: unknown" },
-                Some(found) => (excursion_list(found, figures)),
-                None => h3 { "Excursions: not looked up, since no control room was given" },
-            }
+            h3 { "Excursions: " (excursion_count(section).as_deref().unwrap_or("not looked up, since no control room was given")) }
+            @if let Some(why) = why_fewer { p.flag { "Some may be missing, since " (why) "." } }
+            (excursion_list(excursions.as_deref().unwrap_or_default(), figures))
         }
     }
+}
+
+/// `None` if no root was asked.
+fn excursion_count(Section { excursions, why_fewer, figures, .. }: &Section) -> Option<String> {
+    Some(match excursions.as_ref()?.len() {
+        0 if why_fewer.is_some() || figures.readings == 0 => "unknown".into(),
+        count if why_fewer.is_some() => format!("at least {count}"),
+        count => count.to_string(),
+    })
 }
 
 fn in_words(cause: Cause) -> &'static str {
@@ -199,12 +204,12 @@ fn rejected_list(spells: &[Spell]) -> Markup {
         h3.flag { "Rejected readings, which are in no figure above: " (count_of(spells)) }
         table {
             thead { tr { th { "From" } th { "To" } th { "Readings" } th { "Values" } th { "The depot refuses" } } }
-            @for spell @ Spell { dates, values, .. } in spells {
+            @for spell @ Spell { dates, values, is_shared, .. } in spells {
                 tr {
                     td.time { (when(dates.0)) }
                     td.time { (when(dates.1)) }
                     td { (count_of(std::slice::from_ref(spell))) }
-                    td.time { (Thousandths(values.0)) " to " (Thousandths(values.1)) }
+                    @if *is_shared { td { (WITHHELD) } } @else { td.time { (Thousandths(values.0)) " to " (Thousandths(values.1)) } }
                     td { (spell.why()) }
                 }
             }
@@ -219,7 +224,6 @@ fn count_of(spells: &[Spell]) -> String {
 
 fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
     html! {
-        h3 { "Excursions: " (excursions.len()) }
         @if !excursions.is_empty() {
             table {
                 thead { tr { th { "Rule" } th { "From" } th { "To" } th { "In this period" } th { "Values" } th { "Acknowledged" } } }
@@ -240,12 +244,18 @@ fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
                         } @else if acknowledgements.is_empty() {
                             td.flag { "By nobody" }
                         } @else {
-                            td { @for it in acknowledgements { div { (it.by) ", " (when(it.at)) br; q { (it.note) } } } }
+                            td { @for it in acknowledgements { div { (acknowledgement(it)) } } }
                         }
                     }
                 }
             }
         }
+    }
+}
+
+fn acknowledgement(Acknowledgement { by, at, note }: &Acknowledgement) -> Markup {
+    html! {
+        @if by.is_empty() { (when(*at)) br; (WITHHELD) } @else { (by) ", " (when(*at)) br; q { (note) } }
     }
 }
 

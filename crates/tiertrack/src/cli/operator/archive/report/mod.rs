@@ -1,7 +1,7 @@
 //! `tiertrack report`: one printable HTML file for an auditor, made from the archive.
 //!
 //! It must never make missing data look like compliance. So a sensor with no readings is listed, so is every gap and every
-//! reading that was rejected, and where excursions were not looked up it says so.
+//! reading that was rejected, and where excursions were not looked up, or not all of them, it says so.
 
 mod chart;
 mod eras;
@@ -19,8 +19,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use tiertrack_protocol::Selector;
 use tiertrack_query::{Millis, Time};
 
+use self::excursions::Sight;
 use self::section::{Section, Sources};
 use self::subject::Subject;
 use super::{ArchiveArgs, Period, block_on, homes};
@@ -55,6 +57,8 @@ struct Report {
     /// Some readings have the labels of a migration, since an older release archived them.
     is_migrated: bool,
     remark_on_labels: Option<String>,
+    /// The labels of the token that the excursions were looked up with.
+    only: Selector,
 }
 
 pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyhow::Result<()> {
@@ -62,6 +66,8 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
     let (root, made_at) = (client.connect_if_named()?, clock::now().wall.to_time());
     let asked = Period { to: period.to.or(Some(made_at)), ..period }.range()?;
     let gap = gap.map(|gap| gap.as_millis() as Millis);
+    let sight = root.as_ref().map(Sight::of).transpose().context("cannot get the excursions from the root")?;
+    let sight = sight.unwrap_or_default();
     let homes = homes(root.as_ref(), subject.sensors_without_fleet());
     let opened = archive.open(root.as_ref())?;
     let waiting = spinner("Reading the archive");
@@ -81,6 +87,7 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
             selection: &selection,
             aftermath: &aftermath,
             root: root.as_ref(),
+            sight: &sight,
             subject: &subject,
             period: &period,
         };
@@ -102,9 +109,13 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
             sections,
             is_migrated,
             remark_on_labels,
+            only: sight.only.clone(),
         })
     })?;
     drop(waiting);
+    if let Some(why) = report.sections.iter().find_map(|it| it.why_fewer.as_ref()) {
+        eprintln!("Some excursions may be missing, since {why}.");
+    }
     let page = html::page(&report).into_string();
     match output {
         Some(path) => fs::write(&path, page).with_context(|| format!("cannot write {}", path.display())),

@@ -16,6 +16,8 @@ pub struct Spell {
     /// The first and last of the readings' own times, or of when they were refused if their clock was wrong.
     pub dates: (Time, Time),
     pub values: (i64, i64),
+    /// Those may be of a time with labels that the report leaves out.
+    pub is_shared: bool,
 }
 
 impl Spell {
@@ -43,7 +45,7 @@ pub fn spells(
     let spell = |it: Rejection| {
         let outside = <[Time; 2]>::from(it.dates()).iter().filter(|time| !period.contains(time)).count() as u32;
         let (count, is_exact) = (it.count.saturating_sub(outside).into(), outside == 0 || it.count == 2);
-        Spell { reason: it.reason, count, is_exact, dates: it.dates(), values: it.values }
+        Spell { reason: it.reason, count, is_exact, dates: it.dates(), values: it.values, is_shared: false }
     };
     let mut spells = Vec::from_iter(rejections.into_iter().filter(|it| may_have_some_in(it, period)).map(spell));
     spells.sort_by_key(|it| (it.reason, it.dates));

@@ -10,7 +10,7 @@ use tiertrack_archive::{Aftermath, Doubts, Ranges, Rejection, Selection};
 use tiertrack_query::Time;
 
 use super::eras::{Life, Share};
-use super::excursions::{Excursion, excursions};
+use super::excursions::{Excursion, Sight, excursions};
 use super::figures::Figures;
 use super::rejected::{Spell, has_some_in, may_have_some_in, spells};
 use super::subject::{Sensor, Subject};
@@ -29,6 +29,8 @@ pub struct Section {
     pub pending: usize,
     /// `None` if no root was asked.
     pub excursions: Option<Vec<Excursion>>,
+    /// Why there may be more of those, if there may.
+    pub why_fewer: Option<String>,
 }
 
 /// What the archive knows about a gap. It judges by log time, which is the readings' own unless they came late.
@@ -47,6 +49,7 @@ pub struct Sources<'a> {
     pub selection: &'a Selection,
     pub aftermath: &'a Aftermath,
     pub root: Option<&'a Client>,
+    pub sight: &'a Sight,
     pub subject: &'a Subject,
     /// The whole report's.
     pub period: &'a Range<Time>,
@@ -93,6 +96,11 @@ impl Sources<'_> {
         let away = if self.subject.depot.is_some() { "it was not at this depot" } else { "it was not in the fleet" };
         let reasons =
             [share.has_other_labels.then_some("its readings have other labels"), share.was_away.then_some(away)];
+        let causes = figures.gaps.iter().map(|gap| causes(gap, &share, &doubts, &notes, &pending)).collect();
+        let mut rejected = spells(notes, &figures.period, figures.longest_wait);
+        for spell in &mut rejected {
+            spell.is_shared = self.may_be_anothers(life, &share, spell.dates.0..spell.dates.1 + 1);
+        }
         Ok(Section {
             sensor: sensor.clone(),
             depots: share
@@ -102,12 +110,18 @@ impl Sources<'_> {
                 .chain(self.subject.depot.clone().filter(|_| share.depots.is_empty()))
                 .collect(),
             why_less: Vec::from_iter(reasons.into_iter().flatten()).join(", or "),
-            causes: figures.gaps.iter().map(|gap| causes(gap, &share, &doubts, &notes, &pending)).collect(),
+            causes,
             pending: pending.len(),
-            rejected: spells(notes, &figures.period, figures.longest_wait),
+            rejected,
             figures,
             excursions,
+            why_fewer: self.sight.why_fewer(|only| life.is_under(only, self.subject, &share)),
         })
+    }
+
+    /// Whether the sensor may have had labels that the report leaves out, at any of these times.
+    fn may_be_anothers(&self, life: &Life, share: &Share, times: Range<Time>) -> bool {
+        !share.owns(times) && !life.guises.iter().all(|guise| self.subject.has_labels(guise))
     }
 
     fn excursions(&self, life: &Life, share: &Share, period: &Range<Time>) -> anyhow::Result<Option<Vec<Excursion>>> {
@@ -115,9 +129,7 @@ impl Sources<'_> {
         let (name, depot) = (&life.guises[0].name, self.subject.depot.as_deref());
         let has_had = |depot: &str| share.depots.iter().any(|it| **it == *depot);
         let mut found = tokio::task::block_in_place(|| excursions(root, name, depot, period, has_had))?;
-        if !life.guises.iter().all(|guise| self.subject.has_labels(guise)) {
-            found.iter_mut().filter(|it| !share.owns(it.times())).for_each(Excursion::share);
-        }
+        found.iter_mut().filter(|it| self.may_be_anothers(life, share, it.times())).for_each(Excursion::share);
         Ok(Some(found))
     }
 }
