@@ -11,3 +11,5 @@ To move `reset_at` back to the first pending reading was considered. One may be 
 **Test.** Those seeds' kept plans. The judge now knows that millisecond, and allows it only after such damage or such a hole. It used to excuse any destroyed reading once clones had taken turns, and no longer does. That showed seed 3007595, in which a clone had logged the same batches, and only the gap's mark tells the disks apart. It also showed seed 19: after a restore, a damaged disk took another's later log over the times that it had listed, and dropped that loss. It now lists the next millisecond there too.
 
 **Cost.** The range stays listed if another disk later fills the hole, or if the cut held only what had counted.
+
+**What is left.** The loss is [dated after its readings](../../docs/known-issues/wrong/a-loss-behind-the-cursor-is-dated-too-late.md). `known_issue_a_loss_of_pending_readings_is_dated_after_they_were_logged` shows that for pending ones.

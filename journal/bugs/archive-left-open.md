@@ -2,7 +2,7 @@
 
 **Windows imported from 0.1.0 export a true zero as empty.** That release stored nothing for a window in which no reading
 matched, and nothing for one in which none was read, so the two have the same backup. No import can tell them apart. Showing
-both as 0 would pass off a dead sensor as compliant, so both stay empty. `known_issue_a_zero_that_is_imported_from_the_first_release_is_exported_as_empty` shows one.
+both as 0 would pass off a dead sensor as compliant, so both stay empty. `known_issue_a_zero_from_the_first_release_says_that_no_sensor_read` shows one.
 
 **A current depot was once archived 156 s behind,** in a long run that was throttled a third of the time. That run kept no trace.
 The simulator excuses a lag while a depot need not be fresh. With that excuse taken out, 2,000 seeds showed no such lag.

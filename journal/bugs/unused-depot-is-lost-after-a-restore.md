@@ -7,3 +7,5 @@ It is [open](../../docs/known-issues/wrong/a-depot-that-never-ran-is-listed-as-l
 **Cause.** Restored roots now take a retired depot that they have not heard to have lost all since the backup. That stopped a moved sensor's readings from counting twice, which was worse, so it stays.
 
 **Fix to try.** Enter a depot's first report in the history.
+
+**Test.** `known_issue_a_depot_that_never_ran_is_listed_as_lost_if_it_is_retired_after_a_restore`.

@@ -13,4 +13,4 @@ Two excursions become three. `….1` was uncut, 39 s long and noted. It is now c
 
 **Still open.** From 0.3.0, with no outage, the same edits make `….1` and `….2` swap ids. That has no control. The reports come again as one, so the ordinals are probably given in another order: try that of the rule's versions.
 
-In one later run each, `SEED=1` and `SEED=5` showed another difference: an excursion that 0.3.0 had cut was open again after the upgrade. That has not been traced, and no fix has been tried.
+In one later run each, `SEED=1` and `SEED=5` showed another difference: [an excursion that 0.3.0 had cut was open again](upgrade-opens-a-cut-excursion.md) after the upgrade.

@@ -14,6 +14,7 @@ mod purity;
 mod random;
 mod refusals;
 mod revision;
+mod revivals;
 mod rewording;
 mod shortfall;
 mod slips;

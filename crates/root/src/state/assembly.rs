@@ -111,3 +111,45 @@ impl State {
         self.tidy_ledger(time);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor, QueryText, Within};
+
+    use super::*;
+    use crate::{Reader, Selection};
+
+    /// These are the parts that release 0.1.0 has for a cold reading in the first minute: a cursor past it, and nothing in the ledger.
+    #[test]
+    #[should_panic(expected = "it says that no sensor read")]
+    fn known_issue_a_zero_from_the_first_release_says_that_no_sensor_read() {
+        let fleet = Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+            sensors: vec![FleetSensor { name: "s".into(), depot: "d".into(), labels: Vec::new() }],
+            ..Fleet::default()
+        };
+        let (sql, every) = ("SELECT count(*) FROM readings WHERE value > 8".into(), Some("1m".into()));
+        let text = QueryText { sql, within: Within::Absolute(0.0), every, ..QueryText::default() };
+        let cursor = Cursor { time: 90_000, readings: 1, newest: 30_000, ..Cursor::START };
+        let (silent, via, reset_at, forgotten, released) = Default::default();
+        let parts = Parts {
+            version: 1,
+            founded_at: 0,
+            last_ran: cursor.time,
+            catalog: Catalog::found(&fleet, &[("warm".into(), text)].into()).unwrap(),
+            tuning: Tuning::default(),
+            tokens: Vec::new(),
+            revoked_certificates: Vec::new(),
+            audit: Vec::new(),
+            depots: vec![DepotParts { cursor, silent, via, reset_at, forgotten, released }],
+            cohorts: vec![CohortParts { members: vec![0], intervals: Vec::new() }],
+        };
+        let (state, all) =
+            (State::assemble(parts, [].into_iter()), Selection { from: Some(0), ..Selection::default() });
+        let answers = Reader::default().snapshot(&state, &all, cursor.time, &[]).unwrap().answers();
+        let row = &answers.answers[0].rows[0];
+        assert_eq!((row.window, row.value, row.settled), (Some(0), Some(0.0), true));
+        assert!(!row.no_readings, "it says that no sensor read");
+    }
+}

@@ -273,3 +273,52 @@ impl State {
         Outcome::Done
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_protocol::signing::Signature;
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, RuleText};
+
+    use super::*;
+    use crate::{Change, Command};
+
+    const OLD_KEY: u64 = 30;
+
+    fn founded(time: Time) -> State {
+        let fleet = Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+            ..Fleet::default()
+        };
+        let (catalog, mut state) = (Catalog::found(&fleet, &Default::default()).unwrap().into(), State::default());
+        state.apply(Command::Found { catalog, tuning: Default::default(), admin: [0; 32], time });
+        state
+    }
+
+    /// Says whether roots that are founded anew take a rule from a hub's history, which the lost root had signed.
+    fn takes_the_hubs_rule(is_revoked_first: bool) -> bool {
+        let (mut lost, mut anew) = (founded(1), founded(5));
+        let text = RuleText { when: "value > 8".into(), held_for: "5s".into(), ..RuleText::default() };
+        lost.change_at_once("ann".into(), 2, Change::PutRule { name: "warm".into(), text });
+        if is_revoked_first {
+            anew.administer("ann".into(), 6, Change::RevokeCertificate { serial: OLD_KEY });
+        }
+        let signature = Some(Signature { serial: OLD_KEY, signer: [].into(), bytes: [].into() });
+        let blocks = lost.history().blocks().iter().map(|it| Block { signature: signature.clone(), ..it.clone() });
+        anew.gathering.heads.insert(0, (lost.history().head(), Standing::Ahead));
+        anew.gathering.asked = Some((0, 0, anew.now));
+        anew.hear_history(0, blocks.collect());
+        anew.catalog.rules.named("warm").is_some()
+    }
+
+    #[test]
+    fn roots_that_are_founded_anew_take_what_the_lost_root_had_signed() {
+        assert!(takes_the_hubs_rule(false));
+    }
+
+    #[test]
+    #[should_panic(expected = "the rule is gone")]
+    fn known_issue_roots_that_are_founded_anew_take_no_change_from_hubs_once_the_old_key_is_revoked() {
+        assert!(takes_the_hubs_rule(true), "the rule is gone");
+    }
+}

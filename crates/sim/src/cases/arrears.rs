@@ -67,3 +67,26 @@ fn a_depot_that_is_brought_back_at_any_moment_of_its_arrears_becomes_current() {
         come_to_rest(&mut world).unwrap();
     }
 }
+
+/// Says what is listed as lost.
+fn retire_a_depot_that_never_ran(is_restored: bool) -> Vec<(Time, Time)> {
+    let mut world = World::new(plan(), false).unwrap();
+    (world.feeding, world.has_own_checker) = (false, true);
+    play(&mut world, &[(Action::Kill { node: DEPOT }, 20_000), (Action::BackupRoots, 10_000)]);
+    is_restored.then(|| play(&mut world, &[(Action::RestoreRoots, 30_000)]));
+    play(&mut world, &[(Action::Retire { node: DEPOT }, 120_000)]);
+    let Source { covered_to, lost, .. } = source(&mut world);
+    assert_eq!(covered_to, None);
+    lost
+}
+
+#[test]
+fn a_depot_that_never_ran_has_lost_nothing_when_it_is_retired() {
+    assert_eq!(retire_a_depot_that_never_ran(false), []);
+}
+
+#[test]
+#[should_panic(expected = "it is listed as lost")]
+fn known_issue_a_depot_that_never_ran_is_listed_as_lost_if_it_is_retired_after_a_restore() {
+    assert_eq!(retire_a_depot_that_never_ran(true), [], "it is listed as lost");
+}

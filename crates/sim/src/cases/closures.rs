@@ -330,3 +330,69 @@ fn a_stay_that_release_0_4_had_closed_counts_nothing_more() {
     after(&mut world, MEND, 0);
     assert_eq!(outcome(&mut world), [(0, 0), (1, 0)]);
 }
+
+/// It is cut off and retired, a query is added, and it then reads. The roots are restored while a hub is down, and it turns up
+/// `meanwhile`. Says how many readings the query has.
+fn turn_up_while_a_hub_is_awaited(meanwhile: impl FnOnce(&mut World)) -> f64 {
+    let (mut world, hub) = (network(), Node::Hub(0));
+    play(&mut world, &[(CUT, 0), (RETIRE, 30_000)]);
+    let time = world.control.time(world.now);
+    fixtures::put_query(&mut world, time, fixtures::count(10_000));
+    world.run_for(30_000).unwrap();
+    read(&mut world, FRIDGE);
+    play(&mut world, &[(Action::BackupRoots, 0), (Action::Kill { node: hub }, 0), (Action::RestoreRoots, 0)]);
+    meanwhile(&mut world);
+    assert_eq!(world.control.state.awaited_hubs().count(), 1);
+    after(&mut world, Action::Start { node: hub }, 90_000);
+    assert_eq!(tallies(&world)[0], (1, 0));
+    total(&mut world)
+}
+
+#[test]
+#[should_panic(expected = "a newer query leaves it out")]
+fn known_issue_a_newer_query_lacks_a_retired_depot_that_turns_up_during_an_upgrades_wait() {
+    let readings = turn_up_while_a_hub_is_awaited(|world| {
+        world.control.state.note_upgrade();
+        let upgraded = world.control.state.snapshot();
+        world.control.restore(&upgraded, None).unwrap();
+        after(world, MEND, 40_000);
+    });
+    assert_eq!(readings, 1.0, "a newer query leaves it out");
+}
+
+#[test]
+#[should_panic(expected = "a newer query leaves it out")]
+fn known_issue_a_newer_query_lacks_a_retired_depot_that_had_turned_up_in_a_backup_from_a_wait() {
+    let readings = turn_up_while_a_hub_is_awaited(|world| {
+        play(world, &[(MEND, 40_000), (Action::BackupRoots, 0), (Action::RestoreRoots, 20_000)]);
+    });
+    assert_eq!(readings, 1.0, "a newer query leaves it out");
+}
+
+/// An old image of a retired depot has a pending reading, which is discarded while it is away. It is brought back, and its power fails after
+/// so many writes. It then starts with no uplink. Says how many readings count.
+fn crash_after_a_discard(writes: usize) -> u64 {
+    let mut world = network();
+    world.has_own_checker = true;
+    play(&mut world, &[(fixtures::BACKUP, 0), (RETIRE, 90_000), (CUT, 0), (fixtures::RESTORE, 0), (START, 5000)]);
+    read(&mut world, FRIDGE);
+    play(&mut world, &[(MEND, 90_000), (KILL, 30_000)]);
+    assert_eq!(world.control.state.cursor(1).pending, 1);
+    discard(&mut world, None);
+    play(&mut world, &[(Action::BringBack { node: DEPOT }, 10_000), (START, 0)]);
+    world.sites[1].disk().spared_writes = writes;
+    after(&mut world, Action::Tear { depot: 1, durable: false }, 30_000);
+    play(&mut world, &[(CUT, 0), (START, 60_000), (MEND, 90_000)]);
+    world.control.state.cursor(1).readings
+}
+
+#[test]
+fn a_discard_outlasts_a_crash_before_its_depots_welcome_or_well_after_it() {
+    assert_eq!([0, 10].map(crash_after_a_discard), [0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "a discarded reading counts")]
+fn known_issue_a_discarded_reading_counts_if_its_depot_crashes_just_after_it_is_brought_back() {
+    assert_eq!((1..5).map(crash_after_a_discard).sum::<u64>(), 0, "a discarded reading counts");
+}

@@ -164,3 +164,30 @@ fn a_moved_sensor_sounds_its_siren_though_a_fast_clock_has_dated_its_move_tomorr
         assert_eq!(world.sites[1].listing().unwrap().excursions().filter(|it| it.extent.end.is_none()).count(), open);
     }
 }
+
+/// Every other reading of a memory is warm, and the new depot has a later one. Says how many excursions are listed.
+fn upload_after_a_move(depot: usize, phase: i64) -> usize {
+    let mut world = network(true);
+    after(&mut world, Action::cut(OLD, None), 1000);
+    move_truck(&mut world, (0, 1), 100_000);
+    let reading = |age: i64| {
+        (now(&world) - 30_000 - age * 10, if age > 0 && age % 2 == phase { WARM } else { COLD - age * age % 977 })
+    };
+    let (memory, live) = (Vec::from_iter((0..5000).rev().map(reading)), (now(&world), COLD));
+    send(&mut world, depot, &memory);
+    send(&mut world, 1, &[live]);
+    after(&mut world, Action::Mend { node: OLD }, 120_000);
+    assert_eq!(super::loans::tallies(&world)[1], (5001, 0));
+    excursion_starts(&world).len()
+}
+
+#[test]
+fn a_memory_that_goes_straight_to_the_new_depot_lists_no_lone_warm_reading() {
+    assert_eq!([0, 1].map(|phase| upload_after_a_move(1, phase)), [0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "one warm reading is listed as an excursion")]
+fn known_issue_a_memory_that_is_passed_on_in_parcels_lists_a_lone_warm_reading() {
+    assert_eq!([0, 1].map(|phase| upload_after_a_move(0, phase)), [0, 0], "one warm reading is listed as an excursion");
+}

@@ -661,3 +661,21 @@ fn known_issue_a_restore_moves_the_end_of_an_old_images_run_under_old_labels() {
     assert_eq!(listed(&world).len(), 1);
     assert_eq!(listed(&world), before, "its end has moved");
 }
+
+/// The changes are of another sensor, so `record` prints the fleet that the archive has. The oracle holds that to be the one in its facts.
+#[test]
+#[should_panic(expected = "the archive names another fleet than the receipt")]
+fn known_issue_an_old_images_reading_is_archived_under_another_fleet_than_its_receipts() {
+    let mut world = hushed(Plan { has_archive: true, ..plan() });
+    let another = (Action::Relabel { depot: 1, sensor: 1 }, 20_000);
+    play(&mut world, &[(MEND, 10_000), (BACKUP, 0), another, another]);
+    read(&mut world, 0, COLD, 10_000);
+    play(&mut world, &[(CUT, 0), (RESTORE, 0), (START, 5000)]);
+    let batch = [Reading { sensor: 0, time: EPOCH + world.now, value: COLD }];
+    let receipt = world.send_to(Node::Depot(1), &batch).unwrap().unwrap();
+    play(&mut world, &[(MEND, 60_000)]);
+    come_to_rest(&mut world).unwrap();
+    let counted = world.oracle.truths[1].facts.iter().find(|it| it.logged.reading == batch[0]).unwrap().logged;
+    assert!(world.shown.0.sources[1].archived_to >= Some(counted.logged_at));
+    assert_eq!(counted.fleet, receipt.fleet, "the archive names another fleet than the receipt");
+}

@@ -153,3 +153,18 @@ fn a_value_that_is_pending_rejects_none_that_may_have_counted_and_the_first_stil
     assert_eq!(send(&mut world, 1, &[(new, 2)]).duplicate, 1);
     assert_eq!(at_rest(&mut world), [(1, 0), (1, 0), (0, 0)]);
 }
+
+#[test]
+#[should_panic(expected = "the loss is dated after the readings")]
+fn known_issue_a_loss_of_pending_readings_is_dated_after_they_were_logged() {
+    let (mut world, _) = waiting();
+    let logged_by = now(&world) - 5000;
+    world.run_for(60_000).unwrap();
+    assert_eq!(tallies(&world)[1], (0, 10));
+    wipe(&mut world, 1, true);
+    after(&mut world, Action::Start { node: NEW }, 60_000);
+    assert_eq!(tallies(&world)[1], (0, 0));
+    let source = &world.shown.0.sources[1];
+    let first = source.lost.iter().map(|range| range.0).chain(source.reset_at).min().expect("no loss is shown");
+    assert!(first <= logged_by + 1000, "the loss is dated after the readings: {first} against {logged_by}");
+}

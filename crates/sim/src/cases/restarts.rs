@@ -145,3 +145,30 @@ fn the_leader_takes_the_hubs_from_a_follower_that_falls_silent() {
         }
     }
 }
+
+/// Two hubs of three are retired, and all depots but one. They go on running. The roots are backed up, and a fault then comes for a minute.
+fn keep_striking_a_shrunken_fleet(sensors: usize, fault: Action, every: i64) {
+    let Plan { weather, questions, .. } = calm(1, 2);
+    let mut world = World::new(Plan { weather, ..Plan::quiet(&[2; 3], sensors, questions) }, false).unwrap();
+    world.run_for(21_000).unwrap();
+    let nodes = (1..6).map(Node::Depot).chain((1..3).map(Node::Hub));
+    nodes.for_each(|node| after(&mut world, Action::Retire { node }, 5000));
+    world.run_for(130_000).unwrap();
+    after(&mut world, Action::BackupRoots, 0);
+    for _ in 0..60_000 / every {
+        world.act(fault).unwrap();
+        super::fixtures::demand_promises(&mut world, every);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a minute is over the limit")]
+fn known_issue_a_shrunken_fleets_hub_passes_the_limit_if_its_links_keep_breaking() {
+    keep_striking_a_shrunken_fleet(2, Action::Reset { node: HOME }, 700);
+}
+
+#[test]
+#[should_panic(expected = "a minute is over the limit")]
+fn known_issue_a_shrunken_fleet_passes_the_limit_if_its_roots_keep_being_restored() {
+    [7000, 8400, 10_000].into_iter().for_each(|every| keep_striking_a_shrunken_fleet(200, Action::RestoreRoots, every));
+}

@@ -2,7 +2,7 @@
 
 use tiertrack_root::{Change, Command, ExcursionId};
 
-use super::fixtures::{COLD, CUT, DEPOT, MEND, START, WIPE, now, play, read};
+use super::fixtures::{COLD, CUT, DEPOT, MEND, ROOT, START, WIPE, now, play, read, source};
 use super::on_site::{staffed, warm_up, write};
 use crate::action::Action::{self, BackupRoots, RestoreRoots};
 use crate::world::World;
@@ -107,4 +107,23 @@ fn without_their_triggers_these_notes_are_kept() {
     a_note_outlasts_a_restore(false);
     a_note_outlasts_its_depots_disk(MEND);
     a_note_on_a_second_excursion_outlasts_an_upgrade(false);
+}
+
+/// Release 0.3.0 cut a run at any relabel. No program of it runs here: the relabel is applied as a conversion applies it.
+#[test]
+#[should_panic(expected = "it is open again")]
+fn known_issue_an_upgrade_opens_an_excursion_that_a_relabel_had_cut() {
+    let (mut world, id) = with_an_excursion();
+    world.has_own_checker = true;
+    let mut roster = world.oracle.roster.clone();
+    roster.correct(Action::Relabel { depot: 1, sensor: 0 }).unwrap();
+    let change = Change::ApplyFleet(roster.fleet().into());
+    let relabel = Command::Admin { who: "operator".into(), time: now(&world), change };
+    world.control.state.apply_without_reports(Some(relabel));
+    let converted = world.control.state.snapshot();
+    play(&mut world, &[(Action::Kill { node: ROOT }, 0)]);
+    world.control.restore(&converted, None).unwrap();
+    play(&mut world, &[(Action::Start { node: ROOT }, 60_000)]);
+    assert_eq!(source(&mut world).fleet, world.control.state.catalog().fleet_version);
+    assert!(world.control.state.excursions().get(id).unwrap().is_cut, "it is open again");
 }

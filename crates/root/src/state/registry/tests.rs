@@ -127,3 +127,20 @@ fn a_key_that_may_have_signed_what_an_awaited_hub_holds_is_not_revoked_yet() {
     state.give_up_on_hubs("admin".into(), 2, vec!["h".into()]);
     revoke(&mut state, [30, 31]);
 }
+
+/// The lone root's folder of keys has been put back to a copy from before the hub's new key.
+#[test]
+#[should_panic(expected = "it is not awaited")]
+fn known_issue_a_lone_root_with_an_old_copy_of_its_own_history_does_not_await_a_hub_with_a_new_key() {
+    let mut state = founded();
+    revoke(&mut state, [10, 11]);
+    let copy = State::restore(&state.snapshot()).unwrap();
+    hear_keys(&mut state, [20, 21]);
+    let [whole, old] = [&state, &copy].map(|file| {
+        let mut restored = restored(file);
+        restored.hear_witness("r1".into(), Testimony::Own, 1);
+        awaited(&restored).contains(&"h")
+    });
+    assert!(whole);
+    assert!(old, "it is not awaited");
+}

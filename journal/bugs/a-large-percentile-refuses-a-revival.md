@@ -1,0 +1,13 @@
+# A large percentile refuses a revival for every query
+
+It is [open](../../docs/known-issues/wrong/a-percentile-that-would-outgrow-its-depot-keeps-old-labels-out-of-newer-queries.md), and no fix has been tried.
+
+**Found by** reading `Catalog::revive`.
+
+**How it showed.** In a test of the catalog, 110 sensors of 110 kinds were relabelled as one. A median and a count by kind were added. When the old numbers were revived, the count got none of the old kinds. With 90 sensors it got all.
+
+**Cause.** A revival is one change for all queries. It is refused whole if one percentile would pass `MAX_BUCKETS_WITH_REVIVED`, and the depot then reports without it.
+
+**Fix to try.** Revive for every other query, and have the percentile's rows name the depot under `lacks`.
+
+**Test.** `known_issue_a_percentile_that_would_outgrow_its_depot_keeps_old_labels_out_of_newer_queries`.
