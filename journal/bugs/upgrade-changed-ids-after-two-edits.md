@@ -11,6 +11,8 @@ Two excursions become three. `….1` was uncut, 39 s long and noted. It is now c
 
 **Test.** `a_replay_of_release_0_4_lists_no_run_for_the_first_of_two_edits_in_an_outage`.
 
-**Still open.** From 0.3.0, with no outage, the same edits make `….1` and `….2` swap ids. That has no control. The reports come again as one, so the ordinals are probably given in another order: try that of the rule's versions.
+**Still open.** From 0.3.0, with no outage, the same edits make `….1` and `….2` swap ids. That has no control. Listing repeats in the order of the edits did not cure it.
+That log has no record of a rule's end, so the second version's run is probably cut only in a later report than the one that ends the third's. `known_issue_an_upgrade_swaps_the_ids_of_a_run_that_outlasted_two_edits` gives the roots two such reports,
+and the ids swap. In one report they do not. No real upgrade has been traced. Next to try: have `cut_by_rule` go by `timed_ends`.
 
 In one later run each, `SEED=1` and `SEED=5` showed another difference: [an excursion that 0.3.0 had cut was open again](upgrade-opens-a-cut-excursion.md) after the upgrade.

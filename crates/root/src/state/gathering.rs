@@ -277,20 +277,23 @@ impl State {
 #[cfg(test)]
 mod tests {
     use tiertrack_protocol::signing::Signature;
-    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, RuleText};
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText};
 
     use super::*;
     use crate::{Change, Command};
 
     const OLD_KEY: u64 = 30;
 
-    fn founded(time: Time) -> State {
-        let fleet = Fleet {
+    fn fleet() -> Fleet {
+        Fleet {
             hubs: vec![FleetHub { name: "h".into(), address: None }],
             depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
             ..Fleet::default()
-        };
-        let (catalog, mut state) = (Catalog::found(&fleet, &Default::default()).unwrap().into(), State::default());
+        }
+    }
+
+    fn founded(time: Time) -> State {
+        let (catalog, mut state) = (Catalog::found(&fleet(), &Default::default()).unwrap().into(), State::default());
         state.apply(Command::Found { catalog, tuning: Default::default(), admin: [0; 32], time });
         state
     }
@@ -320,5 +323,22 @@ mod tests {
     #[should_panic(expected = "the rule is gone")]
     fn known_issue_roots_that_are_founded_anew_take_no_change_from_hubs_once_the_old_key_is_revoked() {
         assert!(takes_the_hubs_rule(true), "the rule is gone");
+    }
+
+    #[test]
+    #[should_panic(expected = "they allow more than the present limit")]
+    fn known_issue_restored_roots_keep_to_their_backups_limit_while_they_await_the_history() {
+        let apply = |state: &mut State, sensors| {
+            let sensor = |no| FleetSensor { name: format!("s{no}"), depot: "d".into(), labels: Vec::new() };
+            let fleet = Fleet { sensors: (0..sensors).map(sensor).collect(), ..fleet() };
+            state.change_at_once("ann".into(), 2, Change::ApplyFleet(fleet.into()));
+        };
+        let mut lost = founded(1);
+        apply(&mut lost, 5000);
+        let mut restored = State::restore(&lost.snapshot()).unwrap();
+        apply(&mut lost, 1);
+        restored.branch(1);
+        assert!(restored.is_gathering());
+        assert!(restored.limit().bytes_per_s <= lost.limit().bytes_per_s, "they allow more than the present limit");
     }
 }

@@ -87,3 +87,36 @@ fn a_run_that_outlasts_two_edits_and_ends_in_one_report_has_its_ids_in_the_order
     let listed = state.excursions.newest_first(None, false).map(|(id, it)| (id.rule, it.ordinal, it.is_cut));
     assert_eq!(Vec::from_iter(listed), [(2, 2, false), (1, 1, true), (0, 0, true)]);
 }
+
+/// A run outlasts two edits under an earlier release, and then ends. Its depot sends all that again, and may be past the end of the
+/// earlier rules only in its next report. Returns each listed rule with its ordinal.
+fn ordinals_after_two_edits(ending: Option<tiertrack_query::Version>) -> Vec<(RuleId, u32)> {
+    let mut state = edited();
+    state.place_rules_by_time(&[40_000]);
+    let text = RuleText { when: "value > 6".into(), held_for: "5s".into(), ..RuleText::default() };
+    let change = Change::PutRule { name: "hot".into(), text };
+    state.apply(Command::Admin { who: String::new(), time: 60_000, change });
+    state.place_rules_by_time(&[60_000]);
+    let event = |rule, at, stage| ExcursionEvent { rule, sensor: 0, at, stage, extremes: Some(Extremes::of(20_000)) };
+    let confirmed = (0..).zip([35_000, 40_001, 60_001]).map(|(rule, at)| event(rule, at, Stage::Confirmed(30_000)));
+    let events = Vec::from_iter(confirmed.chain((0..3).map(|rule| event(rule, 70_000, Stage::Ended(70_000)))));
+    for (time, ending, events) in [(80_000, ending, &events[..]), (82_000, None, &[])] {
+        let cursor = Cursor { version: 3, ending, ..at(time) };
+        let before = std::mem::replace(&mut state.depots[0].reported.cursor, cursor);
+        state.take_excursions(0, before, events);
+    }
+    state.excursions.newest_first(None, false).map(|(id, it)| (id.rule, it.ordinal)).collect()
+}
+
+#[test]
+fn a_run_that_outlasted_two_edits_of_an_earlier_release_keeps_its_ids_if_one_report_has_it_all() {
+    assert_eq!(ordinals_after_two_edits(None), [(2, 2), (1, 1), (0, 0)]);
+}
+
+#[test]
+#[should_panic(expected = "their ids are swapped")]
+fn known_issue_an_upgrade_swaps_the_ids_of_a_run_that_outlasted_two_edits() {
+    let listed = ordinals_after_two_edits(Some(2));
+    assert_eq!(listed.len(), 3);
+    assert_eq!(listed, [(2, 2), (1, 1), (0, 0)], "their ids are swapped");
+}
