@@ -10,7 +10,7 @@ Entered at once, they [took the place of an absent hub's changes](bugs/note-disp
 | **Enter what the roots lack at their own end** | The roots' chain only grows. No new message. Nothing need be held back | One entry can be at two places in two copies |
 
 None was measured. An entry is known by its time, author, branch and act, so it is entered once whichever copy is heard first.
-Two changes of the catalog conflict, and so do two of one token's name. Past a conflict only notes, maintenance, joins and revocations are taken, and an operator chooses as before.
+Two changes of the catalog conflict, and so do two of one token's name, which keeps out only that token. Past a conflict of catalogs only notes, maintenance, joins and revocations are taken, and an operator chooses as before.
 
 The start of a fork is found with the existing request, by steps that double. A fork is entered in one command, once all of it has come, since a conflict can be told only from the whole.
 

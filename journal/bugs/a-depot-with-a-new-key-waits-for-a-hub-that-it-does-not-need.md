@@ -1,6 +1,6 @@
 # A depot with a new key and an empty disk waits for every hub, if its log has a hole
 
-It is [open](../../docs/known-issues/stuck-or-late/a-depot-with-a-new-key-waits-for-a-hub-that-it-does-not-need.md), and no fix has been tried.
+It is [open](../../docs/known-issues/stuck-or-late/a-depot-with-a-new-key-waits-for-a-hub-that-it-does-not-need.md). Awaiting no hub for log from before the last break was written, and left out for want of a working test.
 
 **Found by** [a review](../runs/review-of-signed-notes.md) on real processes, which has the steps.
 

@@ -8,8 +8,10 @@
 
 **Fix.** The roots note each such depot, and revive it in the step that ends the wait. Reviving every depot in arrears would need no note, but would also change the catalog for those that never turn up.
 
-**[What is left](../../docs/known-issues/wrong/newer-queries-can-lack-a-retired-depot-that-turns-up-while-a-hub-is-awaited.md).** A restore from a backup that was taken during that wait forgets the note. During an upgrade's wait reports are taken, so they come before the revival.
-The simulator shows both for a query, in `known_issue_a_newer_query_lacks_a_retired_depot_that_turns_up_during_an_upgrades_wait` and `known_issue_a_newer_query_lacks_a_retired_depot_that_had_turned_up_in_a_backup_from_a_wait`. No fix has been tried.
+A restore keeps that note, since its backup may be from during the wait: `a_newer_query_has_a_retired_depot_that_had_turned_up_in_a_backup_from_a_wait`.
+
+**[What is left](../../docs/known-issues/wrong/newer-queries-can-lack-a-retired-depot-that-turns-up-while-a-hub-is-awaited.md).** During an upgrade's wait reports are taken, so they come before the revival.
+The simulator shows that for a query, in `known_issue_a_newer_query_lacks_a_retired_depot_that_turns_up_during_an_upgrades_wait`. No fix has been tried.
 
 **Cost.** One more field in the snapshot.
 

@@ -144,7 +144,8 @@ impl State {
         Taking::Used
     }
 
-    /// Enters what the roots lack of a fork. From the first conflict on, that is only what rests on no change before it.
+    /// Enters what the roots lack of a fork. From the first conflict of catalogs on, that is only what rests on no change before it.
+    /// Nothing rests on a token, so one whose name is in conflict is left out alone.
     fn merge(&mut self, shared: usize, blocks: &[Block]) {
         let named =
             |blocks| Vec::from_iter(entries_in(blocks).map(|it: Option<Entry>| it.map(|it| (it.identity(), it))));
@@ -156,18 +157,21 @@ impl State {
         let is_new = |entry: &(Hash, Entry)| !in_ours.contains(&entry.0);
         let follows =
             |entry: &(Hash, Entry)| !is_new(entry) || !rivals.iter().any(|own| own.conflicts_with(&entry.1.act));
-        let conflict = theirs.iter().position(|entry| !entry.as_ref().is_some_and(follows));
+        let is_whole = theirs.iter().all(|entry| entry.as_ref().is_some_and(follows));
+        let conflict =
+            theirs.iter().position(|entry| entry.as_ref().is_none_or(|it| it.1.act.changes_catalog() && !follows(it)));
         for (place, entry) in theirs.into_iter().enumerate() {
-            let can_be_taken =
-                |it: &(Hash, Entry)| conflict.is_none_or(|first| place < first) || it.1.act.stands_alone();
+            let can_be_taken = |it: &(Hash, Entry)| {
+                (conflict.is_none_or(|first| place < first) && follows(it)) || it.1.act.stands_alone()
+            };
             let Some((_, entry)) = entry.filter(is_new).filter(can_be_taken) else { continue };
             // Where there was one more entry, there may be others. None can follow a conflict.
-            if conflict.is_none() || entry.act.changes_catalog() {
+            if is_whole || entry.act.changes_catalog() {
                 self.bar_changes();
             }
             self.enter_again(entry);
         }
-        self.history.forks.merged.extend(blocks.iter().filter(|_| conflict.is_none()).map(|it| (it.tag(), shared)));
+        self.history.forks.merged.extend(blocks.iter().filter(|_| is_whole).map(|it| (it.tag(), shared)));
     }
 }
 

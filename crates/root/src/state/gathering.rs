@@ -68,6 +68,11 @@ impl Gathering {
         Gathering { bars_changes: true, witnesses: Some(Witnesses::default()), ..Gathering::default() }
     }
 
+    /// A backup may be from during an earlier wait. The depots that it has taken back are still to be revived.
+    pub fn begin_again(&mut self) {
+        *self = Gathering { turned_up: std::mem::take(&mut self.turned_up), ..Gathering::after_restore() };
+    }
+
     /// Whether a depot need not wait to hear what this hub holds of its log. An upgrade casts no doubt on one that is not known to lack any.
     pub fn excuses(&self, hub: HubId, lacks_log: bool) -> bool {
         self.given_up.contains(&hub) || (self.is_upgrade && !lacks_log)

@@ -344,7 +344,7 @@ impl State {
     pub fn branch(&mut self, restore_id: u64) {
         self.restore_id = restore_id;
         self.clock.is_unbroken = false;
-        self.gathering = Gathering::after_restore();
+        self.gathering.begin_again();
         self.budget.forget();
         self.registry.moves.note_restore();
         self.alarms.note_restore();

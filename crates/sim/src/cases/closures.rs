@@ -361,8 +361,7 @@ fn known_issue_a_newer_query_lacks_a_retired_depot_that_turns_up_during_an_upgra
 }
 
 #[test]
-#[should_panic(expected = "a newer query leaves it out")]
-fn known_issue_a_newer_query_lacks_a_retired_depot_that_had_turned_up_in_a_backup_from_a_wait() {
+fn a_newer_query_has_a_retired_depot_that_had_turned_up_in_a_backup_from_a_wait() {
     let readings = turn_up_while_a_hub_is_awaited(|world| {
         play(world, &[(MEND, 40_000), (Action::BackupRoots, 0), (Action::RestoreRoots, 20_000)]);
     });

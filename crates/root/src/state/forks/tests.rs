@@ -65,14 +65,12 @@ fn forks_of_any_lengths_are_merged_with_each_entry_once_whichever_is_heard_first
 
 #[test]
 fn of_a_fork_whose_change_conflicts_only_what_stands_alone_is_taken() {
-    let token = |hash| Change::CreateToken { name: "x".into(), token: Token::new([hash; 32], Role::View) };
-    for (ours, theirs) in [(adding("e"), adding("f")), (token(1), token(2))] {
-        let other = after(&founded(), 3, [theirs, adding("g")].into_iter().chain(revoking(7..8)));
-        let one = after(&founded(), 2, [ours]);
-        let merged = shown(&one, &other, 16);
-        assert!(merged.is_revoked(7) && merged.authorize(&[2; 32]).is_none());
-        assert_eq!((merged.catalog.version, merged.shares(other.history().head())), (one.catalog.version, None));
-    }
+    let token = Change::CreateToken { name: "x".into(), token: Token::new([2; 32], Role::View) };
+    let other = after(&founded(), 3, [adding("f"), token, adding("g")].into_iter().chain(revoking(7..8)));
+    let one = after(&founded(), 2, [adding("e")]);
+    let merged = shown(&one, &other, 16);
+    assert!(merged.is_revoked(7) && merged.authorize(&[2; 32]).is_none());
+    assert_eq!((merged.catalog.version, merged.shares(other.history().head())), (one.catalog.version, None));
 }
 
 /// The rule should be taken, since no operator has made another change.
@@ -137,9 +135,15 @@ fn a_write_off_that_comes_back_late_takes_no_newer_reading() {
 }
 
 #[test]
-#[should_panic(expected = "the change of fleet is gone")]
-fn known_issue_a_token_that_is_made_again_displaces_a_given_up_hubs_changes() {
-    let token = |hash| Change::CreateToken { name: "x".into(), token: Token::new([hash; 32], Role::View) };
-    let merged = shown(&after(&founded(), 2, [token(1)]), &after(&founded(), 3, [token(2), adding("e")]), 16);
-    assert_eq!(merged.catalog.depots.len(), 2, "the change of fleet is gone");
+fn a_token_that_is_made_again_keeps_out_only_the_forks_token_of_that_name() {
+    let token = |name: &str, hash| Change::CreateToken { name: name.into(), token: Token::new([hash; 32], Role::View) };
+    let other = after(&founded(), 3, [token("x", 2), adding("e"), token("y", 3)].into_iter().chain(revoking(7..8)));
+    let merged = shown(&after(&founded(), 2, [token("x", 1)]), &other, 16);
+    let longer = after(&other, 3, revoking(8..9));
+    for state in [&merged, &shown(&merged, &longer, 1), &shown(&founded(), &merged, 16)] {
+        assert_eq!(state.catalog.depots.len(), 2, "the change of fleet is gone");
+        assert_eq!([1, 2, 3].map(|hash| state.authorize(&[hash; 32]).is_some()), [true, false, true]);
+        assert_eq!((state.catalog.version, state.shares(other.history().head())), (other.catalog.version, None));
+        assert!(state.is_revoked(7));
+    }
 }
