@@ -1,14 +1,14 @@
 //! One fetch: how far back it has got, and what it must ask next.
 //!
 //! Totals under a revoked key are **doubted**: they may be a lost machine's or a thief's. A rebuild goes on past them until every open
-//! window is in the records themselves. It falls back on them only if those records cannot be had, since the other way is a break.
+//! window is in the records themselves, or a break is. It falls back on them only if those records cannot be had, since the other way is a break.
 
 use std::sync::Arc;
 
 use crate::authorship::{Authorship, signer_of};
 use crate::cursor::END_OF_TIME;
 use crate::timing::RECENT_TOTALS;
-use tiertrack_query::{Log, Millis, Stretch, Time};
+use tiertrack_query::{Log, Millis, Record, Stretch, Time};
 use tiertrack_records::fetch::{Answer, Ask, End, Filter, Totals, TotalsId, TotalsPart, Traced};
 
 use super::overlap::{drop_shared, marks_in_log, time_in_log};
@@ -36,6 +36,8 @@ pub struct Walk {
     goal: Goal,
     revoked: Arc<[u64]>,
     doubted: Option<Doubted>,
+    /// What it has fetched has a break, and so can be replayed from there with no totals.
+    has_break: bool,
 }
 
 /// The newest doubted totals, and how far the fetch had got when it reached them.
@@ -124,6 +126,7 @@ impl Walk {
             goal,
             revoked: Arc::default(),
             doubted: None,
+            has_break: false,
         }
     }
 
@@ -223,6 +226,8 @@ impl Walk {
             marks.retain(|&time, _| !is_gap || time < self.filter.to);
             self.fetched.shared = drop_shared(&mut stretches, back_to, &marks);
         }
+        let mut batches = stretches.iter().flat_map(|stretch| &stretch.batches);
+        self.has_break |= batches.any(|batch| matches!(batch.others.first(), Some(Record::Break { .. })));
         let before = self.records;
         self.records += stretches.iter().map(Stretch::len).sum::<usize>();
         self.fetched.stretches.extend(stretches.into_iter().rev());
@@ -286,7 +291,9 @@ impl Walk {
         let most = self.doubted.as_ref().map_or(MOST_RECORDS, |it| it.records + MOST_BETWEEN_TOTALS as usize);
         if self.fetched.shared.is_some() || self.fetched.totals.is_some() || !self.at.is_after(self.filter.after) {
             self.goal = Goal::Reached;
-        } else if self.records >= most.min(MOST_RECORDS) && !matches!(self.goal, Goal::Reached) {
+        } else if self.doubted.take_if(|_| self.has_break).is_some()
+            || (self.records >= most.min(MOST_RECORDS) && !matches!(self.goal, Goal::Reached))
+        {
             self.stop_short();
         }
     }

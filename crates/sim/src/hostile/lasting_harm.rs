@@ -14,9 +14,14 @@ pub(super) fn hushed() -> World {
 }
 
 pub(super) fn hushed_under(thief: Node) -> World {
+    hushed_at(&[2], thief)
+}
+
+/// With so many depots at each hub.
+pub(super) fn hushed_at(hubs: &[usize], thief: Node) -> World {
     let highest = Question { aggregate: Aggregate::Max, every: Some(DAY), ..Plan::history_question() };
     let highest = Question { group_by: Vec::new(), condition: None, bound: Bound::Absolute(0.0), ..highest };
-    let mut world = World::new(Plan::quiet(&[2], 2, [("highest".into(), highest)].into()), false).unwrap();
+    let mut world = World::new(Plan::quiet(hubs, 2, [("highest".into(), highest)].into()), false).unwrap();
     (world.feeding, world.forger) = (false, Some(Forger::new(thief)));
     world.run_for(20_000).unwrap();
     world

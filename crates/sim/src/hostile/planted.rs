@@ -13,9 +13,10 @@ use tiertrack_root::{Change, Command};
 
 use super::attacks::{Follows, ToHub};
 use super::forger::Lies;
-use super::lasting_harm::{act, answers, hushed, hushed_under, read};
+use super::lasting_harm::{act, answers, hushed, hushed_at, hushed_under, read};
 use super::*;
 use crate::clock::{EPOCH, HOUR};
+use crate::hub_disks::DiskFault;
 
 /// Not that of any other simulated node.
 const STOLEN: u64 = 7;
@@ -263,6 +264,28 @@ fn a_lost_machines_true_totals_still_count_if_the_log_before_them_is_gone() {
 fn known_issue_a_rebuilt_depot_believes_a_stolen_keys_totals_if_the_log_before_them_is_gone() {
     let mut world = replace_machine_with_only_totals_left(with_planted_totals());
     assert_eq!(highest_after_one_more(&mut world), Some(25.0), "the highest reading is forgotten");
+}
+
+#[test]
+fn a_depot_with_a_new_key_awaits_no_hub_for_the_log_before_its_break() {
+    let mut world = hushed_at(&[1, 1], THIEF_DEPOT);
+    restart_with_key(&mut world, STOLEN);
+    read(&mut world, 4000);
+    act(&mut world, &[Action::Wipe { depot: 0 }], 0);
+    for hub in 0..world.relays.len() {
+        let (node, lose) = (Node::Hub(hub), Action::HubDisk { hub, fault: DiskFault::Lost });
+        act(&mut world, &[Action::Kill { node }, lose, Action::Start { node }], 0);
+    }
+    act(&mut world, &[Action::Start { node: THIEF_DEPOT }], 90_000);
+    read(&mut world, 25_000);
+    act(&mut world, &[], 30_000);
+    let broke_at = answers(&mut world).sources[0].broke_at;
+    assert!(broke_at.is_some());
+    act(&mut world, &[Action::Kill { node: Node::Hub(1) }, Action::Wipe { depot: 0 }], 0);
+    replace_stolen_key(&mut world);
+    let source = answers(&mut world).sources.remove(0);
+    assert_eq!((source.stale, source.broke_at, source.readings), (false, broke_at, 2));
+    assert_eq!(highest_after_one_more(&mut world), Some(25.0));
 }
 
 #[test]
