@@ -1,11 +1,15 @@
-# `too_late` can be raised for the first window of a sliding row, with nothing late
-
-It is [open](../../docs/known-issues/wrong/too-late-can-be-raised-with-nothing-late.md), and no fix has been tried.
+# `too_late` was raised for the first window of a sliding row, with nothing late
 
 **Found by** [a review](../runs/review-of-kept-messages.md) on real processes, which has the steps.
 
-**Cause,** by the code. `missed_breach` judges a window that began before its query or its sensors, and should pass that over.
+**How it showed.** A network began halfway through a window of a count with `below`, whose `over` equalled its `every`. `too_late` then stood for an hour.
 
-**Fix to try.** The judge of rows already excuses this, in `Test::crossings`: a limit that `value_without_readings` is past does not count in a window that began before its group's `Lifetime`. `missed_breach` should share that rule. To pass over every such window would hide a true breach in it, such as a low `min`.
+**Cause.** `missed_breach` judged a window that began before its query or its sensors. The judge of rows already excused that, by a rule that only it had.
 
-**Test.** `known_issue_a_window_that_began_before_its_sensors_is_too_late`.
+**Fix.** Both now ask `was_there`. A limit that a row would be past with no readings does not count in a window that its group missed part of.
+
+**Not taken.** Passing over every such window. That would hide a true breach in it, such as a low mean.
+
+**Test.** `too_few_readings_are_too_late_only_in_a_window_that_its_sensors_were_there_for`.
+
+**Cost.** None.

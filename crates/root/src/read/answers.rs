@@ -122,7 +122,6 @@ impl ReadSnapshot {
     /// By group, in the order of an answer's rows.
     pub fn lifetimes(&self, query: QueryId) -> Vec<Lifetime> {
         let (mut sets, asked) = (HashMap::default(), &self.catalog.queries[&query]);
-        let slides_from = asked.over.and(asked.since);
         let mut relabelling = HashMap::default();
         let of_group = |group: &Group| {
             let awaits_relabel = group.versions.retired != Version::MAX
@@ -132,7 +131,7 @@ impl ReadSnapshot {
                 });
             let (first, furthest, trails_to, lived_to) = *sets.entry(group.set).or_insert_with(|| {
                 let depots = self.index.sets[group.set].iter();
-                let first = depots.clone().filter_map(|&id| self.timeline.first_covered(id)).min();
+                let first = self.timeline.first_covered_of(&self.index.sets[group.set]);
                 let covered_to =
                     |&id: &DepotId| self.depots[id as usize].cursor.time.min(self.depots[id as usize].lived_to);
                 let trails = |&&id: &&DepotId| {
@@ -142,11 +141,10 @@ impl ReadSnapshot {
                 let lived_to = working.map(|it| it.lived_to).fold(Time::MAX, Time::min);
                 let (furthest, trails_to) =
                     (depots.clone().map(covered_to).max(), depots.filter(trails).map(covered_to).min());
-                (first.unwrap_or(Time::MAX), furthest.unwrap_or(-1), trails_to.unwrap_or(Time::MAX), lived_to)
+                (first, furthest.unwrap_or(-1), trails_to.unwrap_or(Time::MAX), lived_to)
             });
-            let start = first.max(self.timeline.time_of(group.versions.added)).max(slides_from.unwrap_or(Time::MIN));
             Lifetime {
-                times: start..self.retired_at(group),
+                times: self.timeline.lifetime(asked, group, first),
                 furthest,
                 trails_to,
                 latest_end: self.latest_end.min(lived_to),
@@ -167,10 +165,6 @@ impl ReadSnapshot {
     /// Whether a query leaves out sensors that are in `latest` at a depot's cursor.
     fn is_left_out(&self, id: DepotId, query: &Query) -> bool {
         query.rule.every.is_none() && self.left_out.get(&id).is_some_and(|&from| from <= query.born)
-    }
-
-    fn retired_at(&self, group: &Group) -> Time {
-        if group.versions.retired == Version::MAX { Time::MAX } else { self.timeline.time_of(group.versions.retired) }
     }
 
     /// Whether it is a stale source of every row that it has a part in, as it is if all its sensors are silent.
@@ -397,14 +391,14 @@ impl<'a> View<'a> {
         // readings for a window that began after the retirement, and such a row keeps its coverage.
         if held.is_none()
             && self.has_retired(group)
-            && key.window.is_none_or(|start| readout.is_empty && start >= snapshot.retired_at(group))
+            && key.window.is_none_or(|start| readout.is_empty && start >= snapshot.timeline.retired_at(group))
         {
             summary = CoverageSummary::NOBODY;
         }
         // A window that began after all its sensors were retired had nothing to lose, unless the disk was lost before that, or
         // a depot was slow to hear and read into it.
         let is_in_doubt =
-            is_in_doubt && (summary.time != Time::MAX || is_owed || lost_before(snapshot.retired_at(group)));
+            is_in_doubt && (summary.time != Time::MAX || is_owed || lost_before(snapshot.timeline.retired_at(group)));
         let is_past = |end| match summary.time {
             Time::MAX => snapshot.time > end,
             covered_to => covered_to.min(summary.lived_to) > end && end <= snapshot.latest_end,

@@ -7,7 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, Time, Version};
+use tiertrack_query::{DepotId, Millis, Query, Time, Version};
+
+use super::derived::index::Group;
+
+/// A depot is covered a moment before its sensors first read.
+const WARM_UP: Millis = 5000;
+
+/// Whether a group with this [lifetime](crate::Lifetime::times) was there for all of a window. If not, too few readings are no breach.
+pub fn was_there(lifetime: &Range<Time>, start: Option<Time>, end: Option<Time>) -> bool {
+    start.is_none_or(|start| lifetime.start.saturating_add(WARM_UP) <= start)
+        && end.is_none_or(|end| end <= lifetime.end)
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Timeline {
@@ -47,6 +58,21 @@ impl Timeline {
 
     pub fn first_covered(&self, depot: DepotId) -> Option<Time> {
         self.first_covered.get(&depot).copied()
+    }
+
+    /// The earliest of these depots', or `Time::MAX` if none has reported.
+    pub fn first_covered_of(&self, depots: &[DepotId]) -> Time {
+        depots.iter().filter_map(|&id| self.first_covered(id)).min().unwrap_or(Time::MAX)
+    }
+
+    /// See [`crate::Lifetime::times`]. `first_covered` is that of the group's depots.
+    pub fn lifetime(&self, query: &Query, group: &Group, first_covered: Time) -> Range<Time> {
+        let slides_from = query.over.and(query.since).unwrap_or(Time::MIN);
+        first_covered.max(self.time_of(group.versions.added)).max(slides_from)..self.retired_at(group)
+    }
+
+    pub fn retired_at(&self, group: &Group) -> Time {
+        if group.versions.retired == Version::MAX { Time::MAX } else { self.time_of(group.versions.retired) }
     }
 
     /// When a version was applied as a fleet. Not one that only took back sensors after a restore.

@@ -14,8 +14,8 @@ use tiertrack_protocol::timing::GRACE;
 use tiertrack_query::{Alarm, Cell, Estimate, Fold, Key, Millis, Query, QueryId, Span, Time};
 
 use super::{Breach, RowName, Side, Trouble, Verdicts};
-use crate::State;
 use crate::state::rows::merge_parts;
+use crate::{State, was_there};
 
 /// What enters a row this soon before it slides out may fall between two rounds of the judge.
 const JUDGED_WITHIN: Millis = 5000;
@@ -96,9 +96,21 @@ impl State {
         }));
         let (Estimate { low, high, .. }, cell) =
             (shape.read(row, &spans).estimate?, Cell { query: id, group: row as u32 });
-        let above = alarm.above.filter(|&limit| low > limit).map(|_| Side::Above);
-        let side = above.or(alarm.below.filter(|&limit| high < limit).map(|_| Side::Below))?;
+        let empty =
+            self.catalog.value_without_readings(id).filter(|_| self.missed_part_of(id, row, window..window + over));
+        let above = alarm.above.filter(|&limit| low > limit && !empty.is_some_and(|it| it > limit));
+        let below = alarm.below.filter(|&limit| high < limit && !empty.is_some_and(|it| it < limit));
+        let side = above.map(|_| Side::Above).or(below.map(|_| Side::Below))?;
         self.has_missed(breached(query, alarm, cell, side), window).then(|| window..every.end_of(window))
+    }
+
+    /// Whether a row's group was not there for all of these times.
+    fn missed_part_of(&self, id: QueryId, row: usize, times: Range<Time>) -> bool {
+        let query = &self.catalog.queries[&id];
+        self.index.groups.get(&id).and_then(|all| all.get(row * query.cells_per_group())).is_some_and(|group| {
+            let first_covered = self.timeline.first_covered_of(&self.index.sets[group.set]);
+            !was_there(&self.timeline.lifetime(query, group, first_covered), Some(times.start), Some(times.end))
+        })
     }
 
     /// Also whether the entry may be just the usual end of a window, which a short sliding row showed while it was open.

@@ -35,10 +35,16 @@ const SELECTED: [&str; 12] = [
 
 /// The state once a reading that is this old has been entered.
 fn after_reading(selected: &str, window: (&str, Option<&str>), age: Time) -> State {
-    after_reading_under(json!({"above": 0.5}), selected, window, age)
+    after_reading_under((json!({"above": 0.5}), NOW), selected, window, age)
 }
 
-fn after_reading_under(alarm: Value, selected: &str, (every, over): (&str, Option<&str>), age: Time) -> State {
+/// The network was founded, and its depot first covered, at `born`.
+fn after_reading_under(
+    (alarm, born): (Value, Time),
+    selected: &str,
+    (every, over): (&str, Option<&str>),
+    age: Time,
+) -> State {
     let sql = format!("SELECT {selected} FROM readings WHERE value BETWEEN -50 AND 50");
     let text = json!({"sql": sql, "every": every, "over": over, "within": 1, "alarm": alarm});
     let fleet = Fleet {
@@ -49,7 +55,8 @@ fn after_reading_under(alarm: Value, selected: &str, (every, over): (&str, Optio
     };
     let catalog = Catalog::found(&fleet, &[("q".into(), serde_json::from_value(text).unwrap())].into()).unwrap();
     let (mut state, mut log, layout) = (State::default(), MemoryLog::new(), Arc::new(catalog.compiler().layout(0)));
-    state.apply(Command::Found { catalog: catalog.into(), tuning: Tuning::default(), admin: [0; 32], time: NOW });
+    state.apply(Command::Found { catalog: catalog.into(), tuning: Tuning::default(), admin: [0; 32], time: born });
+    state.timeline.covered(0, born);
     let clock = LeaderClock { epoch: 1, mono: Mono::ZERO };
     state.apply(Command::Tick { clock, root: 1, time: NOW, is_behind: false, lacks_time: false });
     state.apply(Command::Alarms(Verdicts { time: NOW, judged: state.unjudged_windows(), ..Verdicts::default() }));
@@ -118,12 +125,15 @@ fn a_reading_that_puts_a_rows_only_window_past_its_limit_just_after_its_end_rais
     }
 }
 
-/// The window ends as usual, and is short of readings only because the network is younger than it.
+/// The window ends as usual. It began 11 s ago.
 #[test]
-#[should_panic(expected = "nothing was late")]
-fn known_issue_a_window_that_began_before_its_sensors_is_too_late() {
-    let raises =
-        |below| has_alarm(&after_reading_under(json!({"below": below}), "count(*)", ("10s", Some("10s")), 2000));
-    assert!(!raises(1), "it is within its limit");
-    assert!(!raises(15), "nothing was late");
+fn too_few_readings_are_too_late_only_in_a_window_that_its_sensors_were_there_for() {
+    let raises = |selected, alarm: Value| {
+        [NOW - 6000, NOW - 60_000]
+            .map(|born| has_alarm(&after_reading_under((alarm.clone(), born), selected, ("10s", Some("10s")), 2000)))
+    };
+    assert_eq!(raises("count(*)", json!({"below": 1})), [false; 2], "it is within its limit");
+    assert_eq!(raises("count(*)", json!({"below": 15})), [false, true]);
+    assert_eq!(raises("20 - count(*)", json!({"above": 5})), [false, true]);
+    assert_eq!(raises("avg(value)", json!({"below": 40})), [true; 2], "no missing reading is the cause");
 }

@@ -10,15 +10,13 @@
 use rangemap::RangeSet;
 use tiertrack_protocol::answers::{Answer, Row};
 use tiertrack_query::{Alarm, Fold, Millis, Rule, Time};
-use tiertrack_root::{AlarmRecord, Breach, Lifetime, RowName, Side, Trouble};
+use tiertrack_root::{AlarmRecord, Breach, Lifetime, RowName, Side, Trouble, was_there};
 
 use super::signs::{STARTING_FOR, Sign, Signs};
 use crate::utc::rfc3339;
 
 /// How long a breach must last if sources are stale, and their readings could undo it.
 const PARTIAL_FOR: Millis = 10_000;
-/// A depot is covered a moment before its sensors first read.
-const WARM_UP: Millis = 5000;
 /// No data can show that readings which came too late were harmless, so only time clears their alarm.
 const TOO_LATE_STANDS_FOR: Millis = 3_600_000;
 
@@ -257,9 +255,7 @@ impl Test<'_> {
 
     fn crossings(&self, row: &Row) -> impl Iterator<Item = Crossing> {
         let (Alarm { above, below }, fold) = (self.alarm, self.rule.fold);
-        let times = &self.life.times;
-        let was_there = row.window.is_none_or(|start| times.start.saturating_add(WARM_UP) <= start)
-            && self.end(row).is_none_or(|end| end <= times.end);
+        let was_there = was_there(&self.life.times, row.window, self.end(row));
         [("above", above), ("below", below)].into_iter().filter_map(move |(side, limit)| {
             // A superseded row has only one end.
             let (limit, _) = limit.zip(row.value)?;
