@@ -106,6 +106,11 @@ impl LogClock {
         self.root.is_none().then_some(self.started_at)
     }
 
+    /// The root's time, less however long that took to arrive. `None` if it has not been heard since this start.
+    pub fn roots_time(self, mono: Mono) -> Option<Time> {
+        self.root.map(|root| root.at(mono))
+    }
+
     /// Whether it rests on a wall clock that could yet be overruled at no cost.
     pub fn is_tentative(self) -> bool {
         self.unused_jump.is_some()

@@ -100,7 +100,7 @@ pub struct ControlRoom {
     snapshot: Vec<u8>,
     /// The commands since, as they would be on disk.
     journal: Vec<Vec<u8>>,
-    shift: Shift,
+    pub shift: Shift,
 }
 
 impl ControlRoom {

@@ -9,12 +9,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Conn;
+use tiertrack_protocol::clock::LogClock;
 use tiertrack_protocol::message::DepotToHub;
 use tiertrack_protocol::notes::{Acknowledgement, DepotNote, Sight};
 use tiertrack_protocol::relay::{Body, Outcome, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::RELAY_TIMEOUT;
-use tiertrack_query::{Log, RuleId, Time};
+use tiertrack_protocol::timing::{CLOCKS_AGREE, RELAY_TIMEOUT};
+use tiertrack_query::{Log, Millis, RuleId, Time};
 
 use super::SideFiles;
 use crate::Depot;
@@ -48,6 +49,12 @@ pub(super) struct Kept {
     pub taken_by: Option<u64>,
     /// The `listed_to` and `sight` with which its words were last given again.
     said_again: Option<(Time, Sight)>,
+    /// It was written just after this, by a clock that has yet to be compared with the roots'.
+    #[serde(skip)]
+    unconfirmed_at: Option<Mono>,
+    /// How far ahead that clock turned out to be. Only the roots are to allow for it, since the depot's own list went by the same clock.
+    #[serde(default)]
+    lead: Millis,
 }
 
 impl Kept {
@@ -73,6 +80,8 @@ pub(super) struct Notes {
     /// By excursion and place, in the present session.
     attempts: BTreeMap<(String, usize), Attempt>,
     is_unsaved: bool,
+    /// When it was last tended, if the roots' time had yet to be heard.
+    alone_at: Option<Mono>,
 }
 
 impl Notes {
@@ -83,7 +92,7 @@ impl Notes {
             files.replace(DAMAGED_FILE, bytes.as_deref().unwrap_or_default()).ok();
             None
         });
-        Ok(Notes { all: all.unwrap_or_default(), attempts: BTreeMap::new(), is_unsaved: false })
+        Ok(Notes { all: all.unwrap_or_default(), attempts: BTreeMap::new(), is_unsaved: false, alone_at: None })
     }
 
     pub fn all(&self) -> Arc<ByExcursion> {
@@ -106,7 +115,9 @@ impl Notes {
             }
             match own.iter_mut().find(|kept| kept.note.acknowledgement.repeats(given)) {
                 Some(kept) => kept.said_again = Some((note.listed_to, note.sight)),
-                None => own.push(Kept { note, taken_by: None, said_again: None }),
+                None => {
+                    own.push(Kept { note, taken_by: None, said_again: None, unconfirmed_at: self.alone_at, lead: 0 })
+                }
             }
             repeats.push(repeat);
         }
@@ -154,8 +165,25 @@ impl Notes {
         }
     }
 
+    /// Once the roots' time has been heard, works out when the notes since this start were really written.
+    fn confirm_dates(&mut self, clock: LogClock, mono: Mono) {
+        let was_alone = self.alone_at.is_some();
+        self.alone_at = clock.alone_since().map(|_| mono);
+        if !was_alone || self.alone_at.is_some() {
+            return;
+        }
+        for kept in Arc::make_mut(&mut self.all).values_mut().flatten() {
+            let written_at = kept.unconfirmed_at.take().and_then(|mono| clock.roots_time(mono));
+            let lead = written_at.map_or(0, |time| kept.note.acknowledgement.at - time);
+            if lead > CLOCKS_AGREE.as_millis() {
+                (kept.lead, self.is_unsaved) = (lead, true);
+            }
+        }
+    }
+
     /// Takes the roots' replies, and sends what is due.
     pub fn send<L: Log>(&mut self, depot: &mut Depot<L>, mono: Mono, files: &mut dyn SideFiles) {
+        self.confirm_dates(depot.clock, mono);
         let (roots, replies) = (depot.roots_for_notes(), std::mem::take(&mut depot.note_replies));
         let mut is_changed = std::mem::take(&mut self.is_unsaved);
         for ((id, place), attempt) in &mut self.attempts {
@@ -187,7 +215,9 @@ impl Notes {
                     (depot.next_relay_id(), earlier.map_or(0, |it| (it.failures + 1).min(MOST_DOUBLINGS)));
                 depot.note_replies.insert(id, None);
                 let logged_to = earlier.map(|it| it.logged_to).or(depot.log.last_time()).unwrap_or(0);
-                let note = DepotNote { listed_to: kept.note.listed_to.max(logged_to), ..kept.note.clone() };
+                let age = (kept.note.sight.age + kept.lead).min(kept.note.acknowledgement.at);
+                let sight = Sight { age, ..kept.note.sight };
+                let note = DepotNote { listed_to: kept.note.listed_to.max(logged_to), sight, ..kept.note.clone() };
                 let message = DepotToHub::Relayed(
                     Relayed { peer: 0, id, body: Body::Note(note.into()) }.signed_by(&*depot.notary),
                 );

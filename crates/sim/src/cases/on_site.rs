@@ -6,8 +6,8 @@ use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::wire::Encoder;
 use tiertrack_protocol::{Event, Now};
-use tiertrack_query::Reading;
-use tiertrack_root::{Acknowledgement, Change};
+use tiertrack_query::{Millis, Reading};
+use tiertrack_root::{Acknowledgement, Change, Command, Maintenance, MaintenanceWindow};
 
 use super::HOME;
 use super::fast_clocks::{BOOT_FAST, BOOT_TRUE};
@@ -76,6 +76,40 @@ fn notes_that_are_made_in_an_outage_outlast_a_restart_and_reach_the_roots_once_a
     assert_eq!(["b", "c"].map(|note| write(&mut world, note)), [id.clone(), id.clone()]);
     play(&mut world, &[(MEND, 2500), (REBOOT, 20_000)]);
     assert_eq!(at_root(world), [(id, "abc".into())]);
+}
+
+/// A cut-off depot starts 40 s fast as a maintenance of 30 s begins. Someone writes a note there after `wait`, and it then restarts so often.
+fn is_taken_by_a_fast_clocks_note(wait: Millis, restarts: usize) -> bool {
+    const LEAD: Millis = 40_000;
+    let (mut world, boot) = (staffed(), (Action::Reboot { depot: 1, error: LEAD }, 2000));
+    world.control.shift.is_away = true;
+    warm_up(&mut world);
+    let (from, [id, note, by]) = (now(&world), ["m", "seals", "operator"].map(String::from));
+    let window = MaintenanceWindow { id, labels: Default::default(), from, to: from + 30_000, note, by, at: from };
+    let change = Change::Maintain(Maintenance::Add(window.into()));
+    world.control.administer(world.now, Command::Admin { who: "operator".into(), time: from, change }, None);
+    play(&mut world, &[(CUT, 1000), boot]);
+    world.run_for(wait).unwrap();
+    let given = Acknowledgement { by: "day-shift".into(), at: now(&world) + LEAD, note: "door is off".into() };
+    let id = at_depot(&world).remove(0).id;
+    world.sites[1].write_note(&id, &given).unwrap();
+    play(&mut world, &vec![boot; restarts]);
+    play(&mut world, &[(CUT, 50_000), (MEND, 90_000)]);
+    let pages = world.control.state.pages();
+    let (id, _, page) = pages.owed(now(&world)).next().unwrap();
+    assert!(pages.record.get(id).unwrap().notes().any(|it| *it == given) && page.noticed_at.is_some());
+    page.is_taken
+}
+
+#[test]
+fn a_fast_clocks_note_answers_a_page_only_if_it_was_written_after_the_maintenance() {
+    assert_eq!([10_000, 35_000].map(|wait| is_taken_by_a_fast_clocks_note(wait, 0)), [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "it counts as an answer")]
+fn known_issue_a_fast_clock_dates_a_note_after_its_maintenance_if_its_depot_restarts_again() {
+    assert!(!is_taken_by_a_fast_clocks_note(10_000, 1), "it counts as an answer");
 }
 
 #[test]

@@ -20,6 +20,8 @@ const NEWEST: usize = 6;
 
 pub struct Shift {
     rng: Rng,
+    /// For a case that must know of every note.
+    pub is_away: bool,
     /// What each excursion must list.
     notes: BTreeMap<ExcursionId, Vec<Acknowledgement>>,
     written: Vec<(ExcursionId, Acknowledgement)>,
@@ -29,13 +31,19 @@ pub struct Shift {
 
 impl Shift {
     pub fn new(seed: u64) -> Shift {
-        Shift { rng: Rng::with_seed(seed ^ 0x5_41f7), notes: BTreeMap::new(), written: Vec::new(), undone: Vec::new() }
+        Shift {
+            rng: Rng::with_seed(seed ^ 0x5_41f7),
+            is_away: false,
+            notes: BTreeMap::new(),
+            written: Vec::new(),
+            undone: Vec::new(),
+        }
     }
 
     /// Now and then writes a note through `commit`, and checks every list. There are few people and few words, so that
     /// many are requests which have been made before.
     pub fn work(&mut self, state: &mut State, commit: impl FnOnce(&mut State, Command) -> Outcome) -> Result<()> {
-        if self.rng.u32(0..ODDS) > 0 {
+        if self.is_away || self.rng.u32(0..ODDS) > 0 {
             return Ok(());
         }
         let newest = Vec::from_iter(state.excursions().newest_first(None, false).take(NEWEST).map(|it| it.0));
