@@ -11,6 +11,6 @@ And only windows that ended after an excursion's start or listing were looked at
 
 **Tests.** `a_note_that_is_made_in_a_maintenance_stops_no_page_though_its_author_saw_the_list_before_that` and `a_note_that_is_made_in_a_maintenance_stops_no_page_for_readings_that_are_dated_after_that`.
 
-The first cause was found by reading the code for seed 139. That seed [still fails](../../docs/known-issues/wrong/a-page-between-two-maintenances-can-be-missed.md).
+The first cause was found by reading the code for seed 139. That seed had [another](page-between-two-maintenances.md).
 
 **Cost.** None.

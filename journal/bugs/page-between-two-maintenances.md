@@ -1,6 +1,4 @@
-# A second page is missed between two maintenances
-
-It is [open](../../docs/known-issues/wrong/a-page-between-two-maintenances-can-be-missed.md), and no fix has been tried.
+# A second page was missed between two maintenances
 
 **Found by** the simulator's judge of pages, in seed 139.
 
@@ -15,8 +13,11 @@ It is [open](../../docs/known-issues/wrong/a-page-between-two-maintenances-can-b
 | 81.9 | The date of one of its notes |
 | 87.6 | It ends, and is resolved at 88.5 |
 
-**Cause,** traced in part. The page was owed, and fired. By the code, it then reaches nobody only if `is_taken` is set. But no note is dated between the maintenances.
+**Cause.** That note was dated ahead, as by a root whose clock is fast. A note was believed from 5 s before its date, so it inhibited the second page, which then counted as sent.
+The second maintenance began before that date, and the note turned out to be one that stops nothing.
 
-The likely one is that of 81.9, if it was dated ahead: `note_times` in `owed.rs` believes a note up to `CLOCK_TOLERANCE`, 5 s, before its date. It is listed before one of 29.7, which also suggests a wrong date. When it was really made has not been confirmed. If that is so, this is the same kind as [a fast clock's note](fast-clocks-note-stops-the-escalation.md), which can then stop a page as well as an escalation.
+**Fix.** A note stops a page only from its date on. It is then known whether that lies in a maintenance.
 
-**Test.** The kept plan `crates/sim/plans/open/a-page-is-missed-139.json`.
+**Tests.** `a_note_that_is_dated_just_ahead_stops_no_page_if_a_maintenance_begins_before_its_date`, and the kept plan `crates/sim/plans/fixed/a-page-is-missed-139.json`.
+
+**Cost.** A note whose node is a few seconds ahead of the leader inhibits its alert that much later.

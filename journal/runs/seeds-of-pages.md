@@ -5,7 +5,7 @@
 | Failure | Seeds | Cause |
 |---|---|---|
 | A page is missed | 5004022, 5004210, 5004523 | [A note from a maintenance](../bugs/note-in-a-maintenance-stopped-a-page.md), on readings that were dated ahead. Fixed |
-| A page is missed | 5001381 | It looks like seed 139, which is [still open](../../docs/known-issues/wrong/a-page-between-two-maintenances-can-be-missed.md) |
+| A page is missed | 5001381 | It looks like [seed 139](../bugs/page-between-two-maintenances.md). Not traced |
 | A page is missed | 5002020, 5003020, 5003103, 5004078, 5005954 | The judge was wrong. Each ended in one maintenance, and got a note in a later one, which does not hold the page of an excursion that is over |
 | An excursion is explained wrongly | 5001007 | It needs a clone, and errs towards paging, as [seed 510319](../bugs/explanation-missing-after-a-rebuild.md) does. Shrunk, and not traced |
 | A true run is not listed | 5001024 | It needs a clone. The run ended 4 s before its rule was put. Shrunk, and not traced |

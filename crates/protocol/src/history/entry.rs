@@ -126,6 +126,11 @@ pub enum Act {
         /// Later times for some depots, by name.
         ahead: BTreeMap<String, Time>,
     },
+    /// A page has been sent. It is entered only if a repeated note answers it, which counts for no page that has not.
+    Paged {
+        excursion: (Time, DepotId, SensorNo, RuleId),
+        noticed_at: Option<Time>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,7 +179,7 @@ impl Revocations {
 impl Act {
     /// Whether nothing that hubs and depots are told rests on it.
     pub fn can_wait(&self) -> bool {
-        matches!(self, Act::Acknowledged { .. } | Act::DepotNote { .. } | Act::FleetShown { .. })
+        matches!(self, Act::Acknowledged { .. } | Act::DepotNote { .. } | Act::FleetShown { .. } | Act::Paged { .. })
     }
 
     /// Whether it makes a new version of the catalog.
@@ -206,8 +211,14 @@ impl Act {
 
     /// Whether it can do no harm in a history that lacks the changes before it.
     pub fn stands_alone(&self) -> bool {
-        matches!(self, Act::Maintenance(_) | Act::Acknowledged { .. } | Act::DepotNote { .. } | Act::Upgraded { .. })
-            || !self.changes_catalog() && self.revocations() != Revocations::default()
+        matches!(
+            self,
+            Act::Maintenance(_)
+                | Act::Acknowledged { .. }
+                | Act::DepotNote { .. }
+                | Act::Paged { .. }
+                | Act::Upgraded { .. }
+        ) || !self.changes_catalog() && self.revocations() != Revocations::default()
     }
 
     pub fn revocations(&self) -> Revocations {

@@ -92,6 +92,7 @@ impl State {
                     GivenNote { by: entry.who, at: entry.time, note, seen_at },
                 );
             }
+            Act::Paged { excursion, noticed_at } => return self.recall_page(excursion, noticed_at, entry.time),
             Act::Settled { depot, what, written_off_to } => {
                 return self.settle(depot, written_off_to, AuditEntry { time: entry.time, who: entry.who, what });
             }
@@ -203,6 +204,7 @@ impl State {
             Act::Begin(_)
             | Act::Upgraded { .. }
             | Act::DepotNote { .. }
+            | Act::Paged { .. }
             | Act::LetGo { .. }
             | Act::Released { .. }
             | Act::NewKey { .. } => {

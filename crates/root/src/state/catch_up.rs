@@ -15,7 +15,7 @@ use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_query::{DepotId, Time};
 
 use super::State;
-use super::excursions::RecalledNotes;
+use super::excursions::{RecalledNotes, RecalledPages};
 use super::last_reports::LastReport;
 use crate::{Change, Command, Outcome};
 
@@ -49,6 +49,8 @@ pub(super) struct CatchUp {
     pub acknowledgements: RecalledNotes,
     #[serde(default)]
     pub audited_notes: RecalledNotes,
+    #[serde(default)]
+    pub pages: RecalledPages,
     /// Those from the history that were made at each depot.
     #[serde(default)]
     pub depot_notes: BTreeMap<DepotId, Vec<DepotNote>>,
@@ -62,8 +64,8 @@ pub(super) struct CatchUp {
 impl CatchUp {
     /// Notes go on waiting for their excursions, and last reports for their neighbours.
     pub fn end(&mut self) {
-        let CatchUp { acknowledgements, audited_notes, depot_notes, last_reports, .. } = std::mem::take(self);
-        *self = CatchUp { acknowledgements, audited_notes, depot_notes, last_reports, ..CatchUp::default() };
+        let CatchUp { acknowledgements, audited_notes, pages, depot_notes, last_reports, .. } = std::mem::take(self);
+        *self = CatchUp { acknowledgements, audited_notes, pages, depot_notes, last_reports, ..CatchUp::default() };
     }
 
     /// Call for depots that earlier roots may have covered further.

@@ -40,7 +40,7 @@ use tiertrack_query::{
 use self::merging::BySensor;
 use self::owed::AlertHistory;
 pub use self::owed::{OwedPage, Pages};
-pub(super) use self::recalled::RecalledNotes;
+pub(super) use self::recalled::{RecalledNotes, RecalledPages};
 use self::suspended::Suspended;
 use super::fair_shares::Excess;
 use super::overlaps::Repeat;

@@ -62,6 +62,13 @@ pub struct Delivered {
 }
 
 impl Outbox {
+    /// Returns whether that is news.
+    pub fn fired(&mut self, id: ExcursionId, page: Option<Time>, now: Time) -> bool {
+        let Some(notice) = self.0.get_mut(&id).filter(|notice| !notice.has_paged(page)) else { return false };
+        (notice.fired_at, notice.noticed_at, notice.resolved_at) = (Some(now), page, None);
+        true
+    }
+
     pub fn ended(&mut self, id: ExcursionId, now: Time) {
         self.0.entry(id).and_modify(|notice| notice.ended_at = Some(now));
     }
@@ -119,13 +126,12 @@ impl ExcursionRecord {
 impl State {
     pub(super) fn take_delivered(&mut self, Delivered { time, fired, resolved, noticed_at }: Delivered) {
         self.excursions.outbox.1 = true;
-        let notices = &mut self.excursions.outbox.0;
         for id in fired {
-            let page = noticed_at.get(&id).copied();
-            if let Some(notice) = notices.get_mut(&id).filter(|notice| !notice.has_paged(page)) {
-                (notice.fired_at, notice.noticed_at, notice.resolved_at) = (Some(time), page, None);
+            if self.excursions.outbox.fired(id, noticed_at.get(&id).copied(), time) {
+                self.record_page_if_needed(id, time);
             }
         }
+        let notices = &mut self.excursions.outbox.0;
         for id in resolved {
             // It may have opened again since.
             if let Some(notice) = notices.get_mut(&id).filter(|notice| notice.ended_at.is_some()) {

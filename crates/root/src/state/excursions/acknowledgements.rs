@@ -94,6 +94,7 @@ impl State {
             self.record_note(&changed, &note);
         }
         self.add_note(ids, &note);
+        changed.into_iter().for_each(|id| self.record_page_if_needed(id, note.at));
         Outcome::Acknowledged(kept)
     }
 

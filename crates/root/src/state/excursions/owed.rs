@@ -55,15 +55,15 @@ impl OwedPage {
 }
 
 impl Excursion {
-    /// A note from the future was dated by a wrong clock, and may have been written at any time.
-    fn note_times(&self, repeated_at: Option<Time>, now: Time) -> impl Iterator<Item = [Time; 2]> {
-        self.notes_count_at().chain(repeated_at.map(|at| [at; 2])).filter(move |&[at, _]| at <= now + CLOCK_TOLERANCE)
+    /// Of those up to a time. A note from the future was dated by a wrong clock, and may have been written at any time.
+    fn note_times(&self, repeated_at: Option<Time>, to: Time) -> impl Iterator<Item = [Time; 2]> {
+        self.notes_count_at().chain(repeated_at.map(|at| [at; 2])).filter(move |&[at, _]| at <= to)
     }
 
     /// Call when it is no longer explained, excused or over.
     pub(super) fn renew(&mut self, now: Time) {
         let after = self
-            .note_times(self.alerts.repeated_at, now)
+            .note_times(self.alerts.repeated_at, now + CLOCK_TOLERANCE)
             .map(|[at, _]| at)
             .chain(self.alerts.renewed_at)
             .map(|at| at + 1);
@@ -85,6 +85,7 @@ impl Excursion {
         let is_held_at = |time| held.get(&time).is_some_and(|span| self.end.is_none_or(|end| span.start < end));
         // A note that is sent again may only be a late retry, so it stops no page but one that has been sent.
         let repeated_at = self.alerts.repeated_at.filter(|_| notice.has_paged(noticed_at));
+        // One that is dated ahead waits for its date, since a maintenance may begin first.
         let is_taken = self
             .note_times(repeated_at, now)
             .any(|[seen_at, made_at]| seen_at >= free_from && !is_held_at(seen_at) && !is_held_at(made_at));
@@ -125,6 +126,15 @@ impl Pages {
         let page =
             |it: &Excursion| it.page(id, &Notice::default(), &self.held((id, it), &mut HashMap::new(), now), now);
         self.record.get(id).is_some_and(|it| page(it).is_none())
+    }
+
+    /// Whether, with this notice, its page is taken only because that has been sent and a note was then repeated.
+    pub(super) fn is_taken_by_repeat(&self, id: ExcursionId, notice: &Notice, now: Time) -> bool {
+        self.record.get(id).filter(|it| it.alerts.repeated_at.is_some()).is_some_and(|it| {
+            let held = self.held((id, it), &mut HashMap::new(), now);
+            let is_taken = |notice| it.page(id, notice, &held, now).is_some_and(|page| page.is_taken);
+            is_taken(notice) && !is_taken(&Notice::default())
+        })
     }
 
     fn held(

@@ -12,7 +12,7 @@ use tiertrack_protocol::{Selector, Tuning};
 use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText, RunEnd, Stage, UnlessText};
 
 use super::*;
-use crate::{Change, Command, Delivered, LeaderClock};
+use crate::{Change, Command, Delivered, LeaderClock, Notice};
 
 const T: Time = 1_800_000_000_000;
 const LAST: Time = 300;
@@ -512,10 +512,68 @@ fn the_list_asks_for_a_new_note_once_a_maintenance_has_ended() {
     assert_eq!([waiting(vec![50]), waiting(vec![50, 70])], [1, 0]);
 }
 
-/// It was written at 50 s, by a clock that is 40 s fast. The roots are told nothing else of it.
 #[test]
-#[should_panic(expected = "it counts as an answer")]
-fn known_issue_a_fast_clock_dates_a_note_after_its_maintenance() {
-    let story = Story { outage: 20..100, depot_notes: vec![50 + 40], ..warm(35..999) }.under(30..60);
-    assert_eq!(story.pages(), [100], "it counts as an answer");
+fn a_note_that_is_dated_just_ahead_stops_no_page_if_a_maintenance_begins_before_its_date() {
+    let (mut state, id) = (founded(), ExcursionId { start: at(10), depot: 0, sensor: 0, rule: 0 });
+    report(&mut state, 0, 15, &[event(15, Stage::Confirmed(at(10)))]);
+    change(&mut state, 24, Change::Acknowledge { ids: vec![id], note: "seen".into(), seen_at: None });
+    assert_eq!([20, 24].map(|second| state.pages().owed(at(second)).any(|it| it.2.is_taken)), [false, true]);
+}
+
+/// What roots owe at the end, once they are restored from before an excursion and have this one's history.
+fn owed_after_restore(first: &State, events: &[ExcursionEvent], is_history_first: bool) -> Vec<(Notice, OwedPage)> {
+    let (mut restored, history) = (founded(), || Command::History(first.history().blocks().to_vec()));
+    restored.branch(7);
+    is_history_first.then(|| restored.apply(history()));
+    report(&mut restored, 0, LAST, events);
+    restored.attach_recalled_notes();
+    restored.apply(history());
+    restored.pages().owed(at(LAST)).map(|it| (it.1.clone(), it.2)).collect()
+}
+
+#[test]
+fn a_repeated_note_outlives_a_restore_but_still_stops_no_page_that_has_not_been_sent() {
+    let (id, events) =
+        (ExcursionId { start: at(10), depot: 0, sensor: 0, rule: 0 }, [event(15, Stage::Confirmed(at(10)))]);
+    // Each is a note, the page that follows the maintenance, or a second maintenance.
+    let stories = [("np", true), ("pn", true), ("n", false), ("p", false), ("npm", false), ("pmn", false)];
+    for ((steps, is_taken), is_history_first) in stories.into_iter().cartesian_product([true, false]) {
+        let (mut state, note) =
+            (founded(), || Change::Acknowledge { ids: vec![id], note: "mine".into(), seen_at: None });
+        report(&mut state, 0, 15, &events);
+        change(&mut state, 20, note());
+        change(&mut state, 30, window(30..50));
+        for (step, second) in steps.chars().zip((60..).step_by(20)) {
+            state.review_notes(at(second));
+            let (fired, noticed_at) = (vec![id], [(id, at(50))].into());
+            match step {
+                'n' => change(&mut state, second, note()),
+                'm' => change(&mut state, second, window(second..second + 10)),
+                _ => state.take_delivered(Delivered { time: at(second), fired, resolved: Vec::new(), noticed_at }),
+            }
+        }
+        assert_eq!(state.pages().owed(at(LAST)).any(|it| it.2.is_taken), is_taken, "{steps}");
+        let owed = owed_after_restore(&state, &events, is_history_first);
+        assert_eq!(Vec::from_iter(owed.iter().map(|it| [it.1.is_taken, it.1.is_paid])), [[is_taken; 2]], "{steps}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is another alert")]
+fn known_issue_restored_roots_page_again_if_a_severity_has_been_edited() {
+    let (mut state, events) = (founded(), [event(15, Stage::Confirmed(at(10)))]);
+    report(&mut state, 0, 15, &events);
+    let text = RuleText { severity: Some("warning".into()), ..state.catalog.rules.get(0).unwrap().text.clone() };
+    change(&mut state, 20, Change::PutRule { name: "r".into(), text });
+    let again = owed_after_restore(&state, &events, true).remove(0).0;
+    assert_eq!(state.excursions.notices().next().unwrap().1.severity, again.severity, "it is another alert");
+}
+
+#[test]
+#[should_panic(expected = "it pages again")]
+fn known_issue_restored_roots_page_again_for_an_excursion_that_is_over() {
+    let (pages, state) = warm(10..20).play();
+    assert_eq!(pages, [15]);
+    let events = [event(15, Stage::Confirmed(at(10))), event(20, Stage::Ended(at(20)))];
+    assert!(owed_after_restore(&state, &events, true).iter().all(|it| it.1.is_paid), "it pages again");
 }

@@ -1,6 +1,6 @@
-//! What only the roots know of an excursion: their own notes, and where they cut it.
+//! What only the roots know of an excursion: their own notes, the pages that repeated ones rest on, and where they cut it.
 //!
-//! Depots send the rest again after a restore or a migration. So these two are entered in the history, and wait for that.
+//! Depots send the rest again after a restore or a migration. So these are entered in the history, and wait for that.
 
 use itertools::Itertools;
 use tiertrack_protocol::Cursor;
@@ -11,10 +11,12 @@ use tiertrack_protocol::timing::{CLOCK_TOLERANCE, STALE_AFTER};
 use tiertrack_query::{DepotId, ExcursionEvent, RuleId, SensorNo, Time};
 
 use super::ExcursionId;
-use crate::State;
+use crate::{Notice, State};
 
 /// In order. Each waits for its excursions to be listed again.
 pub(in crate::state) type RecalledNotes = Vec<(Vec<ExcursionId>, GivenNote)>;
+/// Likewise, each with its `noticed_at` and the time of its entry.
+pub(in crate::state) type RecalledPages = Vec<(ExcursionId, Option<Time>, Time)>;
 
 impl State {
     pub(super) fn record_note(&mut self, ids: &[ExcursionId], given: &GivenNote) {
@@ -47,11 +49,45 @@ impl State {
         self.catch_up.audited_notes.extend(waiting);
     }
 
+    /// Call when an excursion has paged, or has had a note repeated.
+    pub(in crate::state) fn record_page_if_needed(&mut self, id: ExcursionId, now: Time) {
+        let notice = self.excursions.notice(id).filter(|it| self.pages().is_taken_by_repeat(id, it, now));
+        if let Some(noticed_at) = notice.map(|it| it.noticed_at) {
+            let excursion = (id.start, id.depot, id.sensor, id.rule);
+            self.record_new(String::new(), now, Act::Paged { excursion, noticed_at });
+        }
+    }
+
+    pub(in crate::state) fn recall_page(
+        &mut self,
+        (start, depot, sensor, rule): (Time, DepotId, SensorNo, RuleId),
+        noticed_at: Option<Time>,
+        time: Time,
+    ) {
+        self.catch_up.pages.push((ExcursionId { start, depot, sensor, rule }, noticed_at, time));
+        self.attach_recalled_pages();
+    }
+
+    /// One that no repeated note answers here may have been another page, so that is sent again.
+    fn attach_recalled_pages(&mut self) {
+        for waiting @ (id, noticed_at, time) in std::mem::take(&mut self.catch_up.pages) {
+            let sent = Notice { fired_at: Some(time), noticed_at, ..Notice::default() };
+            match self.listed_again(id, time) {
+                Some(id) if self.pages().is_taken_by_repeat(id, &sent, time) => {
+                    self.excursions.outbox.fired(id, noticed_at, time);
+                }
+                Some(_) => {}
+                None => self.catch_up.pages.push(waiting),
+            }
+        }
+    }
+
     /// Call in the command that lists an excursion, so that one which had been taken does not page again, and at each tick.
     pub(in crate::state) fn attach_recalled_notes(&mut self) {
         let notes = std::mem::take(&mut self.catch_up.audited_notes);
         self.catch_up.audited_notes = self.attach(notes, State::add_note);
         self.attach_recalled_depot_notes();
+        self.attach_recalled_pages();
         // A migration's wait until its end, so that a note on several depots' excursions is one entry of the audit log.
         if !self.is_catching_up() {
             let notes = std::mem::take(&mut self.catch_up.acknowledgements);
