@@ -13,6 +13,8 @@ use crate::state::timeline::Timeline;
 use crate::{Outcome, State};
 
 const MOST_WINDOWS: usize = 1000;
+/// With those that have ended, and that pages still rest on.
+const MOST_KEPT: usize = 2 * MOST_WINDOWS;
 /// After its end. A depot that was cut off may bring excursions that lie within it.
 const KEPT_FOR: Millis = 30 * 86_400_000;
 
@@ -82,6 +84,7 @@ impl State {
     }
 
     pub(in crate::state) fn change_maintenance(&mut self, who: String, time: Time, change: Maintenance) -> Outcome {
+        let spare = matches!(change, Maintenance::Add(_)).then(|| self.window_to_drop(time)).flatten();
         let windows = &mut *self.excursions.maintenance;
         // A history that is merged may add one that had been ended by then.
         let is_same =
@@ -89,12 +92,12 @@ impl State {
         let what = match change {
             Maintenance::Add(window) if windows.iter().any(|it| is_same(it, &window.id)) => return Outcome::Done,
             Maintenance::Add(window) => {
-                if windows.len() >= MOST_WINDOWS {
-                    let Some(over) = windows.iter().position(|it| it.to <= time) else {
-                        let why = format!("there are already {MOST_WINDOWS} maintenance windows; end some");
-                        return Outcome::Refused(Problems(vec![why]));
-                    };
-                    windows.remove(over);
+                if windows.iter().filter(|it| time < it.to).count() >= MOST_WINDOWS {
+                    let why = format!("there are already {MOST_WINDOWS} maintenance windows; end some");
+                    return Outcome::Refused(Problems(vec![why]));
+                }
+                if let Some(place) = spare {
+                    windows.remove(place);
                 }
                 let MaintenanceWindow { id, labels, from, to, note, .. } = &*window;
                 let what = format!("added maintenance {id} of {{{labels}}} from {from} to {to}: {note}");
@@ -113,6 +116,13 @@ impl State {
         self.excursions.changes += 1;
         self.access.record(AuditEntry { time, who, what });
         Outcome::Done
+    }
+
+    /// The place of the one that is to make room for another, if any must.
+    fn window_to_drop(&self, now: Time) -> Option<usize> {
+        let (windows, pages) = (self.excursions.maintenance(), self.pages());
+        let can_go = |it: &MaintenanceWindow| it.to <= now && (windows.len() >= MOST_KEPT || !pages.rest_on(it, now));
+        (windows.len() >= MOST_WINDOWS).then(|| windows.iter().position(can_go))?
     }
 
     pub(super) fn tidy_maintenance(&mut self, now: Time) {

@@ -71,6 +71,11 @@ impl Excursion {
         self.alerts.is_excused = false;
     }
 
+    /// If its readings are dated ahead, a note from its depot may be older than both its start and its listing.
+    fn earliest(&self, id: ExcursionId, now: Time) -> Time {
+        self.notes_count_at().flatten().fold(self.start(id).min(self.listed_at).min(now), Time::min)
+    }
+
     /// `held` has the times at which its sensor is under maintenance.
     fn page(&self, id: ExcursionId, notice: &Notice, held: &RangeSet<Time>, now: Time) -> Option<OwedPage> {
         let (start, AlertHistory { renewed_at, has_alerted, .. }) = (self.start(id), self.alerts);
@@ -137,15 +142,22 @@ impl Pages {
         })
     }
 
+    /// Whether any page that is owed, or any note on one, is judged by a window.
+    pub(super) fn rest_on(&self, window: &MaintenanceWindow, now: Time) -> bool {
+        let mut relabels = HashMap::new();
+        self.record.notices().any(|(id, _)| {
+            let from = self.record.get(id).map(|it| it.earliest(id, now)).filter(|&from| from < window.to);
+            from.is_some_and(|from| !self.whereabouts(id, &mut relabels, from).held_by(window).is_empty())
+        })
+    }
+
     fn held(
         &self,
         (id, it): (ExcursionId, &Excursion),
         relabels: &mut HashMap<DepotId, Relabels>,
         now: Time,
     ) -> RangeSet<Time> {
-        // If its readings are dated ahead, a note from its depot may be older than both its start and its listing.
-        let from = it.notes_count_at().flatten().fold(it.start(id).min(it.listed_at).min(now), Time::min);
-        let (mut sensor, mut held) = (None, RangeSet::new());
+        let (from, mut sensor, mut held) = (it.earliest(id, now), None, RangeSet::new());
         for window in self.record.maintenance().iter().filter(|window| from < window.to) {
             held.extend(sensor.get_or_insert_with(|| self.whereabouts(id, relabels, from)).held_by(window));
         }

@@ -577,3 +577,13 @@ fn known_issue_restored_roots_page_again_for_an_excursion_that_is_over() {
     let events = [event(15, Stage::Confirmed(at(10))), event(20, Stage::Ended(at(20)))];
     assert!(owed_after_restore(&state, &events, true).iter().all(|it| it.1.is_paid), "it pages again");
 }
+
+#[test]
+fn a_window_that_a_page_rests_on_makes_no_room_for_another() {
+    let (_, mut state) = Story { notes: vec![50], ..warm(35..999) }.under(5..10).under(30..60).play();
+    (1000..2001).for_each(|from| change(&mut state, LAST, window(from..from + 1)));
+    let page = state.pages().owed(at(LAST)).map(|it| it.2).next().unwrap();
+    assert_eq!((page.noticed_at, page.is_taken), (Some(at(60)), false));
+    let starts = state.excursions.maintenance().iter().map(|it| it.from);
+    assert!(starts.eq([30].into_iter().chain(1000..2000).map(at)), "the other has gone, and the last is refused");
+}

@@ -74,7 +74,25 @@ impl Table<'_> {
             signs.of.extend(is_recent.then_some((too_late, Sign::Unknown)));
         }
         signs.of.extend(signed);
+        signs.of.extend(self.left_behind(record));
         breaches
+    }
+
+    /// The breaches in sliding rows that have lost their last sensor, unless an alarm stood then or has since. Such a row only loses
+    /// readings, which can put a mean past its limit, so only what more readings could not undo counts.
+    fn left_behind(&self, record: &AlarmRecord) -> Vec<(Trouble, Sign)> {
+        let has_left = |life: &Lifetime| life.times.end != Time::MAX && !life.times.is_empty();
+        let mut signs = Vec::new();
+        for (life, rows) in self.groups().filter(|(life, _)| self.rule.every.is_none() && has_left(life)) {
+            for test in self.tests(life).filter(|_| rows[0].window.is_some()) {
+                let Some(Crossing { reason, .. }) = test.crossings(rows[0]).find(|it| it.is_final) else { continue };
+                let trouble = self.trouble(&test, rows[0]);
+                if record.latest.get(&trouble).is_none_or(|it| it.cleared_at.is_some_and(|at| at < life.times.end)) {
+                    signs.push((trouble, Sign::Present { reason, patience: 0 }));
+                }
+            }
+        }
+        signs
     }
 
     /// The breaches, in windows that are past their grace, for which no alarm has stood.
@@ -290,7 +308,7 @@ fn plain(number: f64) -> String {
 mod tests {
     use serde_json::{Value, json};
     use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Scale};
-    use tiertrack_root::Verdicts;
+    use tiertrack_root::{Episode, Verdicts};
 
     use super::*;
 
@@ -502,6 +520,41 @@ mod tests {
             signs.of.into_values().next().unwrap()
         });
         assert_eq!(signs, [Sign::Absent(25_000), Sign::Eased, Sign::Eased]);
+    }
+
+    /// Whether a row of 9 raises an alarm above 5, if its last sensor left at 20 s and an earlier alarm was cleared at some time.
+    fn is_raised_after_leaving(fold: Fold, window: Option<Time>, earlier: Option<Option<Time>>) -> bool {
+        let rows = [row(9, 9, json!({"window": window}))];
+        let answer = &serde_json::from_value(json!({"query": "q", "id": 1, "since": null, "rows": rows})).unwrap();
+        let (rule, lifetimes) =
+            (Rule { fold, scale: Scale::Flat, every: None }, vec![Lifetime { times: 0..20_000, ..ALWAYS }]);
+        let (trouble, mut record) = (Trouble::Breached(RowName::whole("q")), AlarmRecord::default());
+        record.latest.extend(earlier.map(|cleared_at| (trouble.clone(), Episode { cleared_at, ..Episode::default() })));
+        let table = Table {
+            answer,
+            alarm: ABOVE,
+            rule,
+            may_match_none: false,
+            without_readings: empty(rule),
+            lifetimes,
+            first_end: None,
+        };
+        let mut signs = Signs { time: 25_000, of: Default::default(), waiting: Vec::new() };
+        table.read_current(&record, earlier == Some(None), &mut signs);
+        matches!(signs.of.get(&trouble), Some(Sign::Present { .. }))
+    }
+
+    #[test]
+    fn a_breach_that_is_found_in_a_sliding_row_after_its_last_sensor_has_left_is_raised_once() {
+        let earlier = [None, Some(Some(15_000)), Some(None), Some(Some(21_000))];
+        assert_eq!(earlier.map(|it| is_raised_after_leaving(Fold::Max, Some(0), it)), [true, true, false, false]);
+        assert!(!is_raised_after_leaving(Fold::Max, None, None), "a sensor that has left is not in `latest`");
+    }
+
+    #[test]
+    #[should_panic(expected = "nothing is raised")]
+    fn known_issue_a_sliding_mean_is_not_judged_after_its_last_sensor_has_left() {
+        assert!(is_raised_after_leaving(Fold::Mean, Some(0), None), "nothing is raised");
     }
 
     /// The sign at 25 s of a query with windows of 20 s, which an edit has started afresh at `since`.
