@@ -137,3 +137,38 @@ fn too_few_readings_are_too_late_only_in_a_window_that_its_sensors_were_there_fo
     assert_eq!(raises("20 - count(*)", json!({"above": 5})), [false, true]);
     assert_eq!(raises("avg(value)", json!({"below": 40})), [true; 2], "no missing reading is the cause");
 }
+
+/// The sensor `s` is retired for a minute, and one of this name is then added. Says whether too few readings in that minute would be
+/// a breach for any group.
+fn is_judged_while_away(name: &str) -> bool {
+    let mut state = after_reading_under((json!({"below": 3}), NOW - DAY), "count(*)", ("10s", None), 0);
+    let text = json!({"sql": "SELECT sensor, count(*) FROM readings GROUP BY sensor", "every": "10s", "within": 0});
+    let change = crate::Change::PutQuery { name: "each".into(), text: serde_json::from_value(text).unwrap() };
+    state.apply(Command::Admin { who: String::new(), time: NOW, change });
+    for (time, names) in [(NOW + 60_000, &[][..]), (NOW + 120_000, &[name])] {
+        let sensor = |&name: &&str| FleetSensor { name: name.into(), depot: "d".into(), labels: vec![] };
+        let fleet = Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: vec![] }],
+            sensors: names.iter().map(sensor).collect(),
+            ..Fleet::default()
+        };
+        state.apply(Command::Admin { who: String::new(), time, change: crate::Change::ApplyFleet(fleet.into()) });
+    }
+    let snapshot = crate::Reader::default().snapshot(&state, &Default::default(), NOW + 130_000, &[]).unwrap();
+    let lifetimes = snapshot.lifetimes(state.catalog.query("each").unwrap().0);
+    let is_judged = |start| lifetimes.iter().any(|it| crate::was_there(&it.times, Some(start), Some(start + 10_000)));
+    assert!(is_judged(NOW + 29_000));
+    is_judged(NOW + 89_000)
+}
+
+#[test]
+fn no_group_is_judged_between_one_sensors_retirement_and_anothers_addition() {
+    assert!(!is_judged_while_away("another"));
+}
+
+#[test]
+#[should_panic(expected = "its absence is a breach")]
+fn known_issue_a_sensor_that_is_brought_back_is_judged_for_the_windows_that_it_was_away() {
+    assert!(!is_judged_while_away("s"), "its absence is a breach");
+}

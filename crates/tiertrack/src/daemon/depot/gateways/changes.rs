@@ -177,4 +177,11 @@ mod tests {
         assert_eq!(logged(&[&[(0, 1)], &[(0, 0)], &[(0, 0)]], Some(1)), [(0, 1), (1, 0)]);
         assert_eq!(logged(&[&[(0, 1)], &[(0, 0)], &[(0, 1)], &[(0, 2)], &[(0, 2)]], Some(1)), [(0, 1), (1, 2)]);
     }
+
+    /// The first group is a live message, which has overtaken those that were kept for a new sensor.
+    #[test]
+    #[should_panic(expected = "a conflict in group 1")]
+    fn known_issue_kept_changed_values_are_rejected_if_a_live_message_overtakes_them() {
+        assert_eq!(logged(&[&[(900, 1)], &[(0, 1), (0, 0)]], None), [(0, 1), (1, 0), (900, 1)]);
+    }
 }

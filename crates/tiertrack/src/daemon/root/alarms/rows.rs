@@ -597,9 +597,8 @@ mod tests {
         assert_eq!(sign(Fold::Max, ABOVE, null), Sign::Unknown);
     }
 
-    #[test]
-    fn an_open_window_of_elapsed_time_is_past_an_upper_limit_for_good() {
-        let text = json!({"sql": "SELECT sum(elapsed) FROM readings WHERE value > 8", "every": "1d", "within": 0});
+    fn is_raised_in_an_open_window(sql: &str) -> bool {
+        let text = json!({"sql": sql, "every": "1d", "within": 0});
         let queries = [("q".into(), serde_json::from_value(text).unwrap())].into();
         let fleet = Fleet {
             hubs: vec![FleetHub { name: "h".into(), address: None }],
@@ -618,7 +617,20 @@ mod tests {
             certainly: true,
             life: &ALWAYS,
         };
-        assert!(matches!(test.sign(&[&row(87, 87, json!({"window": 0}))]), Sign::Present { patience: 0, .. }));
+        matches!(test.sign(&[&row(87, 87, json!({"window": 0}))]), Sign::Present { patience: 0, .. })
+    }
+
+    #[test]
+    fn an_open_window_of_elapsed_time_is_past_an_upper_limit_for_good() {
+        assert!(is_raised_in_an_open_window("SELECT sum(elapsed) FROM readings WHERE value > 8"));
+    }
+
+    #[test]
+    #[should_panic(expected = "it waits for the window's end")]
+    fn known_issue_a_distinct_count_or_a_computed_sum_raises_nothing_until_its_window_ends() {
+        let selected = ["count(DISTINCT sensor)", "sum(elapsed) / 60", "sum(elapsed * (value > 8))"];
+        let raised = selected.map(|it| is_raised_in_an_open_window(&format!("SELECT {it} FROM readings")));
+        assert_eq!(raised, [true; 3], "it waits for the window's end");
     }
 
     #[test]
