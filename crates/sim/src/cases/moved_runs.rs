@@ -191,3 +191,31 @@ fn a_memory_that_goes_straight_to_the_new_depot_lists_no_lone_warm_reading() {
 fn known_issue_a_memory_that_is_passed_on_in_parcels_lists_a_lone_warm_reading() {
     assert_eq!([0, 1].map(|phase| upload_after_a_move(0, phase)), [0, 0], "one warm reading is listed as an excursion");
 }
+
+/// A logger's run lasts 17 s, and its rule's `for` is then raised from 5 to 15 s. Only its first reading was uploaded before that.
+fn listings_of_a_loggers_run(has_moved: bool) -> usize {
+    let (mut plan, depot) = (plan(), usize::from(has_moved));
+    let profile = tiertrack_query::Profile { period: Some(5000), uploads_every: Some(20_000), ..Default::default() };
+    plan.roster.depots[0].sensors[0].profiles = vec![(Some(0), profile)];
+    let mut world = hushed(plan);
+    world.has_own_checker = true;
+    put_rule(&mut world, 5000);
+    world.run_for(10_000).unwrap();
+    has_moved.then(|| move_truck(&mut world, (0, 1), 15_000));
+    let start = now(&world);
+    send(&mut world, depot, &[(start, WARM)]);
+    world.run_for(18_000).unwrap();
+    put_rule(&mut world, 15_000);
+    world.run_for(12_000).unwrap();
+    let upload = Vec::from_iter((1..30).map(|second| (start + second * 1000, if second < 17 { WARM } else { COLD })));
+    send(&mut world, depot, &upload);
+    world.run_for(15_000).unwrap();
+    excursion_starts(&world).len()
+}
+
+#[test]
+#[should_panic(expected = "it is listed twice")]
+fn known_issue_a_once_moved_loggers_run_is_listed_twice_if_its_rule_is_edited_between_uploads() {
+    assert_eq!(listings_of_a_loggers_run(false), 1);
+    assert_eq!(listings_of_a_loggers_run(true), 1, "it is listed twice");
+}

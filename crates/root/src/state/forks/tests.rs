@@ -147,3 +147,32 @@ fn a_token_that_is_made_again_keeps_out_only_the_forks_token_of_that_name() {
         assert!(state.is_revoked(7));
     }
 }
+
+/// A note is made before an upgrade or after it. Says whether new roots know of it, once they have taken the history.
+fn has_a_note_if_founded_anew(is_under_release_0_4: bool) -> bool {
+    let (mut state, sensors) =
+        (founded(), vec![FleetSensor { name: "s".into(), depot: "d".into(), labels: Vec::new() }]);
+    let text = RuleText { when: "value > 8".into(), held_for: "5s".into(), ..RuleText::default() };
+    make(&mut state, 2, Change::ApplyFleet(Fleet { sensors, ..fleet(&["d"]) }.into()));
+    make(&mut state, 2, Change::PutRule { name: "warm".into(), text });
+    let id = ExcursionId { start: 5, depot: 0, sensor: 0, rule: 0 };
+    state.list_excursion(id, Extremes::of(9000));
+    is_under_release_0_4.then(|| state.act_as_release_0_4());
+    make(&mut state, 9, Change::Acknowledge { ids: vec![id], note: "stock moved".into(), seen_at: None });
+    state.end_release_0_4();
+    state.allow_unsigned_copies(5000);
+    state.record_any_upgrade();
+    assert_eq!(state.excursions.get(id).unwrap().notes().count(), 1);
+
+    let (catalog, mut anew) = (Catalog::found(&fleet(&["d"]), &Default::default()).unwrap().into(), State::default());
+    anew.apply(Command::Found { catalog, tuning: Default::default(), admin: [0; 32], time: 6000 });
+    anew.take_own_history(Some(state.history_head()), state.history().blocks().to_vec());
+    anew.audit().any(|it| it.what.contains("stock moved"))
+}
+
+#[test]
+#[should_panic(expected = "the note is gone")]
+fn known_issue_roots_that_are_founded_anew_lack_a_note_that_was_made_under_release_0_4() {
+    assert!(has_a_note_if_founded_anew(false));
+    assert!(has_a_note_if_founded_anew(true), "the note is gone");
+}
