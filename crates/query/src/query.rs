@@ -256,11 +256,6 @@ impl Query {
         }
     }
 
-    /// Whether its `WHERE` can hold for some of a sensor's readings, and not for others.
-    pub fn tests_readings(&self) -> bool {
-        self.condition.tests_readings()
-    }
-
     /// Its windows, if each window has rows of its own.
     pub fn tumbles_every(&self) -> Option<Every> {
         self.rule.every.filter(|_| self.over.is_none())

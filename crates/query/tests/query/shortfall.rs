@@ -30,3 +30,31 @@ fn counts_and_arithmetic_on_them_have_a_value_without_readings_and_means_have_no
         assert_eq!(catalog.value_without_readings(0), expected, "{aggregate}");
     }
 }
+
+#[test]
+fn a_null_row_may_be_well_only_if_some_condition_picks_among_its_readings() {
+    for (select, expected) in [
+        ("max(value) FROM latest WHERE value > 8", true),
+        ("max(CASE WHEN value > 8 THEN value END) FROM latest", true),
+        ("avg(CASE WHEN value <= 8 THEN NULL ELSE value END - 8) FROM readings", true),
+        ("max(CASE WHEN value > 8 THEN value WHEN kind = 'door' THEN 0 END) FROM latest", true),
+        ("min(value) - max(CASE WHEN value > 8 THEN value END) FROM latest", true),
+        ("mkt(CASE WHEN value > 8 THEN value END) FROM readings", true),
+        ("sum(value * (value > 8)) / sum(value > 8) FROM readings", true),
+        ("count(*) / count(CASE WHEN value > 8 THEN 1 END) FROM readings", true),
+        ("max(value) FROM latest WHERE kind = 'temperature'", false),
+        ("max(value * 1.8 + 32) FROM readings", false),
+        ("max(value > 8) FROM readings", false),
+        ("avg(value > 8) FROM readings", false),
+        ("max(CASE WHEN value > 8 THEN value ELSE 0 END) FROM readings", false),
+        ("max(CASE WHEN kind = 'temperature' THEN value END) FROM latest", false),
+        ("sum(value > 8) / count(*) FROM readings", false),
+        ("sum(value) / count(value) FROM readings", false),
+        ("max(value) + sum(CASE WHEN value > 8 THEN 1 END) FROM readings", false),
+        ("max(value) AS a, max(CASE WHEN value > 8 THEN value END) AS b FROM latest", false),
+    ] {
+        let text = QueryText { within: Within::Absolute(1.0), ..exact(&format!("SELECT {select}")) };
+        let catalog = Catalog::found(&fleet(&DEPOTS, &SENSORS), &[("q".into(), text)].into()).unwrap();
+        assert_eq!(catalog.may_match_none(0), expected, "{select}");
+    }
+}

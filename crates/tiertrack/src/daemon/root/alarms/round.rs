@@ -195,7 +195,8 @@ impl Page {
             let query = &self.snapshot.catalog().queries[&answer.id];
             if let Some(alarm) = query.alarm {
                 let rule = Rule { fold: query.row_fold(), every: query.tumbles_every(), ..query.rule };
-                let (lifetimes, may_match_none) = (self.snapshot.lifetimes(answer.id), query.tests_readings());
+                let lifetimes = self.snapshot.lifetimes(answer.id);
+                let may_match_none = self.snapshot.catalog().may_match_none(answer.id);
                 let first_end =
                     query.over.and(query.since).zip(query.rule.every).map(|(since, every)| every.end_of(since));
                 let without_readings = self.snapshot.catalog().value_without_readings(answer.id);
