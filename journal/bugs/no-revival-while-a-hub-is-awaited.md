@@ -10,9 +10,9 @@
 
 A restore keeps that note, since its backup may be from during the wait: `a_newer_query_has_a_retired_depot_that_had_turned_up_in_a_backup_from_a_wait`.
 
-**[What is left](../../docs/known-issues/wrong/newer-queries-can-lack-a-retired-depot-that-turns-up-while-a-hub-is-awaited.md).** During an upgrade's wait reports are taken, so they come before the revival.
-The simulator shows that for a query, in `known_issue_a_newer_query_lacks_a_retired_depot_that_turns_up_during_an_upgrades_wait`. No fix has been tried.
+An upgrade's wait bars changes but takes reports, which would come before the revival. So a retired depot that needs one is put off until that wait ends:
+`a_newer_query_has_a_retired_depot_that_turns_up_during_an_upgrades_wait`.
 
-**Cost.** One more field in the snapshot.
+**Cost.** One more field in the snapshot. After an upgrade by a backup, such a depot's last readings wait until every hub is heard or given up.
 
 **Test.** `a_newer_query_has_the_readings_of_a_retired_depot_that_turns_up_while_a_hub_is_awaited`.

@@ -46,7 +46,7 @@ impl State {
     }
 
     /// Whether a depot is retired, and has so much left that it is worth taking back.
-    fn owes(&self, id: DepotId) -> bool {
+    pub(super) fn owes(&self, id: DepotId) -> bool {
         let (depot, cursor) = (&self.depots[id as usize], self.cursor(id));
         if self.catalog.depots[id as usize].retired_at.is_none() {
             return false;
@@ -115,7 +115,7 @@ impl State {
 
     /// Call when a depot has a link to a hub.
     pub(super) fn resume_arrears(&mut self, id: DepotId) {
-        if self.is_let_go(id) && self.owes(id) {
+        if self.is_let_go(id) && self.owes(id) && !self.would_miss_revival(id) {
             self.note_heard_of(id, self.now);
             self.readmit(id);
             self.revive_with_depot(id);

@@ -129,8 +129,8 @@ impl State {
         if has_waited {
             self.registry.moves.note_link(self.catalog.fleet_version);
             self.restart_arrears();
-            std::mem::take(&mut self.gathering.put_off).into_iter().for_each(|hub| self.ask_for_retired(hub));
         }
+        std::mem::take(&mut self.gathering.put_off).into_iter().for_each(|hub| self.ask_for_retired(hub));
         for depot in std::mem::take(&mut self.gathering.turned_up) {
             if self.is_in_arrears(depot) {
                 self.revive_with_depot(depot);

@@ -215,8 +215,8 @@ impl State {
                     self.placement.set(depot, hub, link);
                     changed.push(depot);
                 }
-                // It may have been added or brought back, by a change that is yet to come.
-                _ if self.is_gathering() => {
+                // It may be added, brought back or revived by a change that is yet to come.
+                _ if self.is_gathering() || known.is_some_and(|depot| self.would_miss_revival(depot)) => {
                     self.gathering.put_off.insert(hub);
                     unknown.extend(link.map(|_| (name, None)));
                 }

@@ -27,6 +27,17 @@ impl State {
             || self.change_unasked(now, Act::Revived { depot, sensors: sensors.into_iter().collect() })
     }
 
+    /// Whether a retired depot's readings would count before its revival. An upgrade's wait bars changes, but not reports.
+    pub(super) fn would_miss_revival(&self, depot: DepotId) -> bool {
+        let is_upgrading = self.gathering.bars_changes && self.gathering.is_upgrade && !self.is_as_release_0_4;
+        is_upgrading && self.is_let_go(depot) && self.owes(depot) && !self.gone_with(depot).is_empty()
+    }
+
+    fn gone_with(&self, depot: DepotId) -> Vec<(SensorNo, Time)> {
+        let now = self.ticked_at.unwrap_or(0);
+        self.catalog.gone_with(depot, self.cursor(depot).fleet, now).into_iter().map(|no| (no, now)).collect()
+    }
+
     /// Call before a retired depot that was let go is placed again.
     pub(super) fn revive_with_depot(&mut self, depot: DepotId) {
         if self.is_as_release_0_4 {
@@ -35,9 +46,7 @@ impl State {
         if self.gathering.bars_changes {
             self.gathering.turned_up.insert(depot);
         } else {
-            let now = self.ticked_at.unwrap_or(0);
-            let gone = self.catalog.gone_with(depot, self.cursor(depot).fleet, now);
-            self.revive(depot, &Vec::from_iter(gone.into_iter().map(|no| (no, now))));
+            self.revive(depot, &self.gone_with(depot));
         }
     }
 }

@@ -349,8 +349,7 @@ fn turn_up_while_a_hub_is_awaited(meanwhile: impl FnOnce(&mut World)) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "a newer query leaves it out")]
-fn known_issue_a_newer_query_lacks_a_retired_depot_that_turns_up_during_an_upgrades_wait() {
+fn a_newer_query_has_a_retired_depot_that_turns_up_during_an_upgrades_wait() {
     let readings = turn_up_while_a_hub_is_awaited(|world| {
         world.control.state.note_upgrade();
         let upgraded = world.control.state.snapshot();
