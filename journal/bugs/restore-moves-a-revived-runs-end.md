@@ -1,4 +1,4 @@
-# A restore moves the end of an old image's run under old labels
+# A restore moved the end of an old image's run under old labels
 
 **Found by** a review of [the fix that keeps a reading's labels](old-image-and-newer-labels.md).
 
@@ -6,11 +6,15 @@
 
 **Cause.** `cut_outlasting` cuts at the cursor of whichever report shows the run.
 
-**[Still open](../../docs/known-issues/wrong/a-restore-moves-the-end-of-an-old-images-run-under-old-labels.md).** These were weighed from the code, and neither was built.
+**Fix.** The roots enter that cursor in the history, as they do for a relabel's own cut. Restored roots cut the run at the first such cursor that covers its confirmation.
+If the backup is from before the relabel, one report can also show the run that the relabel cut. That is cut first, or the two would be joined.
 
 | Option | Against |
 |---|---|
 | Cut at the time of the run's last event | A reading makes an event only if it changes the extremes, so a long, steady excursion would be listed as a short one |
-| Have the depot cut it, at a time that its log shows | The likely fix. The log must say when the image heard of the relabel, and the judges must follow |
+| Have the depot cut it, at a time that its log shows | The log must say when the image heard of the relabel, and the judges must follow |
+| **Enter the cut in the history** | Chosen |
 
-**Test.** `known_issue_a_restore_moves_the_end_of_an_old_images_run_under_old_labels`.
+**Cost.** An entry of tens of bytes for each report that shows such a run, and one more field in the snapshot.
+
+**Test.** `a_restore_keeps_the_ends_of_an_old_images_runs_under_old_labels`.

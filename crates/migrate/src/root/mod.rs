@@ -198,7 +198,7 @@ impl Replay {
             let newest = self.newest.entry(depot).or_insert(-1);
             *newest = member.copy::<Time>("cursor.newest")?.max(*newest);
             let (covered_to, archived_to) = (member.copy("cursor.time")?, member.copy("cursor.archival.to")?);
-            self.state.note_fleet_shown(depot, member.copy("cursor.fleet")?, covered_to);
+            self.state.note_cursor_left_out(depot, member.copy("cursor.fleet")?, covered_to);
             let reached = self.reached.entry(depot).or_insert(Reached { covered_to, archived_to });
             reached.covered_to = reached.covered_to.max(covered_to);
             reached.archived_to = reached.archived_to.max(archived_to);

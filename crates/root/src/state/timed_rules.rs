@@ -3,7 +3,7 @@
 //! A rule now starts at the roots' cursor, and ends where a depot logs that it has heard. Here the cursors have gone back to a snapshot, and
 //! no depot has logged any such thing. So these rules keep the log times that their own release gave them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Cursor;
@@ -17,6 +17,9 @@ pub(super) struct TimedEnds {
     rules: BTreeMap<RuleId, Vec<Time>>,
     /// The log time of the report in which a depot first showed each fleet.
     fleets: BTreeMap<(DepotId, Version), Time>,
+    /// The log times of the reports at which earlier roots may have cut a depot's runs.
+    #[serde(default)]
+    cuts: BTreeSet<(DepotId, Time)>,
 }
 
 impl TimedEnds {
@@ -28,11 +31,22 @@ impl TimedEnds {
     pub fn shown_at(&self, depot: DepotId, fleet: Version) -> Option<Time> {
         self.fleets.range((depot, fleet)..=(depot, Version::MAX)).next().map(|(_, &time)| time)
     }
+
+    /// The first report that covered this log time, of those at which earlier roots may have cut runs.
+    pub fn cut_from(&self, depot: DepotId, time: Time) -> Option<Time> {
+        self.cuts.range((depot, time)..=(depot, Time::MAX)).next().map(|it| it.1)
+    }
 }
 
 impl State {
+    /// Takes the word of earlier roots that they cut runs at a cursor.
+    pub(super) fn note_fleet_shown(&mut self, depot: DepotId, fleet: Version, time: Time) {
+        self.note_cursor_left_out(depot, fleet, time);
+        self.timed_ends.cuts.insert((depot, time));
+    }
+
     /// Call for each cursor of a report that is left out. All of those come again as one, which would cut runs only at its own end.
-    pub fn note_fleet_shown(&mut self, depot: DepotId, fleet: Version, time: Time) {
+    pub fn note_cursor_left_out(&mut self, depot: DepotId, fleet: Version, time: Time) {
         let is_new = (self.cursor(depot).fleet + 1..=self.catalog.fleet_version).contains(&fleet);
         if is_new && self.timed_ends.shown_at(depot, fleet).is_none() {
             self.timed_ends.fleets.insert((depot, fleet), time);
@@ -112,7 +126,7 @@ mod tests {
         let change = Change::ApplyFleet(fleet("other").into());
         state.apply(Command::Admin { who: String::new(), time: 60_000, change });
         for (fleet, time) in [(0, 59_500), (1, 60_500), (1, 61_500)] {
-            state.note_fleet_shown(0, fleet, time);
+            state.note_cursor_left_out(0, fleet, time);
         }
 
         let before = state.cursor(0);

@@ -648,18 +648,30 @@ fn known_issue_an_old_images_reading_takes_a_relabelled_sensor_out_of_latest() {
 }
 
 #[test]
-#[should_panic(expected = "its end has moved")]
-fn known_issue_a_restore_moves_the_end_of_an_old_images_run_under_old_labels() {
-    let mut world = with_an_image(None, true);
-    play(&mut world, &[(RELABEL, 20_000), (Action::BackupRoots, 1000), (CUT, 0), (RESTORE, 0), (START, 5000)]);
-    (0..3).for_each(|_| read(&mut world, 0, WARM, 10_000));
-    play(&mut world, &[(MEND, 60_000)]);
-    let before = listed(&world);
-    assert!(matches!(before[..], [(_, Some(_), true)]), "{before:?}");
-    world.has_own_checker = true;
-    play(&mut world, &[(Action::RestoreRoots, 90_000)]);
-    assert_eq!(listed(&world).len(), 1);
-    assert_eq!(listed(&world), before, "its end has moved");
+fn a_restore_keeps_the_ends_of_an_old_images_runs_under_old_labels() {
+    let (relabel, back_up) = ((RELABEL, 20_000), (Action::BackupRoots, 1000));
+    for (first, is_warm) in
+        [[relabel, back_up], [back_up, relabel]].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut world = with_an_image(None, true);
+        world.has_own_checker = true;
+        // The relabel itself then cuts a run.
+        (0..2).filter(|_| is_warm).for_each(|_| read(&mut world, 0, WARM, 10_000));
+        play(&mut world, &first);
+        if is_warm {
+            read(&mut world, 0, COLD, 5000);
+        }
+        play(&mut world, &[(CUT, 0), (RESTORE, 0), (START, 5000)]);
+        (0..3).for_each(|_| read(&mut world, 0, WARM, 10_000));
+        play(&mut world, &[(MEND, 60_000)]);
+        let before = listed(&world);
+        assert!(matches!(before[..], [(_, Some(_), true), ..]), "{before:?}");
+        assert_eq!(before.len(), 1 + usize::from(is_warm));
+        for _ in 0..2 {
+            play(&mut world, &[(Action::RestoreRoots, 90_000)]);
+            assert_eq!(listed(&world), before, "its end has moved: {first:?}, {is_warm}");
+        }
+    }
 }
 
 /// The changes are of another sensor, so `record` prints the fleet that the archive has. The oracle holds that to be the one in its facts.

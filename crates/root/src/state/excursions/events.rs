@@ -10,6 +10,7 @@ use crate::state::overlaps::{EndedRepeat, Repeat};
 impl State {
     pub(super) fn take_event(&mut self, report: Report, event: ExcursionEvent, ended_repeats: &mut Vec<EndedRepeat>) {
         let Report { depot, before, relabels } = report;
+        self.cut_before_later_run(report, event);
         // An end that a look back tells again may fall within a later excursion. Its own run has been found with these extremes.
         let is_end = matches!(event.stage, Stage::Ended(_) | Stage::Cut(_));
         let is_retold = is_end && before.looking_back.is_some() && event.at <= before.time;

@@ -7,7 +7,7 @@ use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::Act;
 use tiertrack_protocol::notes::GivenNote;
-use tiertrack_protocol::timing::{CLOCK_TOLERANCE, STALE_AFTER};
+use tiertrack_protocol::timing::STALE_AFTER;
 use tiertrack_query::{DepotId, ExcursionEvent, RuleId, SensorNo, Time};
 
 use super::ExcursionId;
@@ -142,16 +142,14 @@ impl State {
 
     /// Call when a report has moved a depot's cursor on from `before`, and before its `events` are taken.
     pub(in crate::state) fn record_fleet_shown(&mut self, depot: DepotId, before: Cursor, events: &[ExcursionEvent]) {
-        let Cursor { fleet, time: at, looking_back, .. } = self.cursor(depot);
+        let Cursor { fleet, looking_back, .. } = self.cursor(depot);
         if fleet == before.fleet || self.timed_ends.shown_at(depot, fleet).is_some() {
             return;
         }
         let mut sensors = self.catalog.depots[depot as usize].sensors.iter();
         let has_runs = !events.is_empty() || looking_back.is_some() || self.excursions.open_at(depot).next().is_some();
         if has_runs && sensors.any(|it| it.is_retired_by(fleet) && !it.is_retired_by(before.fleet)) {
-            // If the log is ahead, restored roots take the entry's time for the date of the cut.
-            let time = self.ticked_at.filter(|&now| at <= now + CLOCK_TOLERANCE).unwrap_or(self.date_of(depot, at));
-            self.record_new(String::new(), time, Act::FleetShown { depot, fleet, at });
+            self.record_cut(depot);
         }
     }
 }
