@@ -3,7 +3,7 @@
 //! Each part of a message ends in one of three places: it is a reading, it is rejected, or it is listed as unused. Only the
 //! second raises an alarm, so it is kept for what was meant for one of the depot's sensors and cannot be read.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::num::NonZeroU64;
 
 use serde_json::Value;
@@ -11,7 +11,7 @@ use serde_json::Value;
 use crate::path::{Path, Scope};
 use crate::repeats::{self, WithRepeats};
 use crate::unread::{Seen, is_blank, is_container, parts};
-use crate::{Captures, Codec, Mapping, ValueRule, quote_non_numbers, time, unmarked};
+use crate::{Captures, Codec, Mapping, Place, ValueRule, quote_non_numbers, time, unmarked};
 
 /// A message is parsed whole, which takes up to sixteen times its size in memory.
 pub const MAX_MESSAGE: usize = 128 << 10;
@@ -40,6 +40,7 @@ pub struct Extracted {
     pub value: String,
     /// In line protocol, the key that it was under.
     pub field: String,
+    pub place: Place,
     /// Its LoRaWAN frame, if its time is only when that was heard: 32 bits of its count, and then 32 of a hash of its bytes.
     pub frame: Option<NonZeroU64>,
 }
@@ -114,7 +115,8 @@ impl Mapping {
 
     pub(crate) fn read(&self, captures: &Captures, message: &Value, site: Site) -> Result<Extraction, Unusable> {
         let (found, seen, read) = Default::default();
-        let mut reader = Reader { mapping: self, captures, site, found, seen, read, values: 0, frame: None };
+        let places = Place::all_in(message);
+        let mut reader = Reader { mapping: self, captures, site, places, found, seen, read, values: 0, frame: None };
         let whole = Scope::of(message);
         let list = match &self.each {
             Some(path) => path.get(whole),
@@ -163,6 +165,7 @@ struct Reader<'a> {
     mapping: &'a Mapping,
     captures: &'a Captures<'a>,
     site: Site<'a>,
+    places: HashMap<*const Value, Place>,
     found: Extraction,
     seen: Seen,
     /// The values that were meant as readings.
@@ -183,11 +186,9 @@ impl Reader<'_> {
             return Ok(());
         }
         for (path, marks) in &mapping.unless {
-            if let Some(mark) =
-                path.get(item).map(as_text).filter(|own| each_of(marks).iter().any(|it| as_text(it) == *own))
-            {
+            if let Some(mark) = path.get(item).and_then(|own| each_of(marks).iter().find(|it| is_alike(it, own))) {
                 self.seen.note([item.item].into_iter().chain(mapping.payload().and_then(|path| path.get(item))));
-                self.found.extras.insert(format!("messages whose {path} is {mark}"));
+                self.found.extras.insert(format!("messages whose {path} is {}", as_text(mark)));
                 return Ok(());
             }
         }
@@ -274,6 +275,7 @@ impl Reader<'_> {
         let may_repeat_time = self.mapping.time_may_repeat && scope.stored.is_none();
         let frame = self.frame.filter(|_| scope.stored.is_none() && matches!(time, Ok(Some(_))));
         let field = if self.mapping.measurement.is_some() { key } else { "" };
+        let place = self.places[&std::ptr::from_ref(value)];
         let reading = |sensor| {
             Ok(Extracted {
                 sensor,
@@ -281,6 +283,7 @@ impl Reader<'_> {
                 may_repeat_time,
                 value: rule.decimal(value)?,
                 field: field.to_owned(),
+                place,
                 frame,
             })
         };
@@ -309,14 +312,21 @@ pub(crate) fn each_of(value: &Value) -> &[Value] {
     value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
 }
 
-/// A tag is always text, so `2` and `"2"` are alike.
+/// A tag is always text, and a line's `2` is a float. So `2`, `2.0` and `"2"` are alike.
+fn is_alike(one: &Value, other: &Value) -> bool {
+    let is_float_of = |float: &Value, other| float.is_f64() && as_text(other).parse().ok() == float.as_f64();
+    as_text(one) == as_text(other) || is_float_of(one, other) || is_float_of(other, one)
+}
+
 fn as_text(value: &Value) -> String {
     value.as_str().map_or_else(|| value.to_string(), str::to_owned)
 }
 
 impl Codec {
     fn frame(&self, item: Scope) -> Option<NonZeroU64> {
-        let (count, bytes) = (self.count.as_ref()?.get(item)?.as_u64()?, self.bytes.get(item).and_then(Value::as_str));
+        let bytes = self.bytes.get(item).and_then(Value::as_str);
+        // JSON that is made from Protocol Buffers leaves zeros out. A message that lacks its bytes too may have been cut down.
+        let count = self.count.as_ref()?.get(item).map_or(bytes.map(|_| 0), Value::as_u64)?;
         NonZeroU64::new(count << 32 | xxhash_rust::xxh3::xxh3_64(bytes.unwrap_or_default().as_bytes()) >> 32)
     }
 

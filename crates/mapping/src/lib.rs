@@ -7,6 +7,7 @@ mod extract;
 mod file;
 mod lines;
 mod path;
+mod place;
 mod repeats;
 mod scalar;
 mod template;
@@ -24,6 +25,7 @@ pub use self::extract::{BadReading, Extracted, Extraction, MAX_MESSAGE, Site, Un
 pub use self::file::{Definition, PRESETS, Problem, parse_file, write_file};
 pub use self::lines::Line;
 use self::path::Path;
+pub use self::place::Place;
 pub use self::scalar::quote_non_numbers;
 use self::template::Template;
 pub use self::text::unmarked;

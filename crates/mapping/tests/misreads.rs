@@ -25,6 +25,16 @@ fn a_simulated_uplink_is_no_reading() {
 }
 
 #[test]
+fn a_mark_of_unless_is_the_same_number_however_it_is_written() {
+    for mark in ["1", "1.0", "'1'"] {
+        let table = format!("unless = {{ fault = {mark} }}\nvalues = [{{ path = 'v', sensor = 's' }}]");
+        for (fault, count) in [("1", 0), ("1.0", 0), ("1e0", 0), (r#""1""#, 0), ("1.5", 1), ("0.0", 1), ("true", 1)] {
+            assert_eq!(read(&table, &format!(r#"{{"v": 85, "fault": {fault}}}"#)).len(), count, "{mark} {fault}");
+        }
+    }
+}
+
+#[test]
 fn a_word_may_be_a_number() {
     let table = "values = [{ path = '', sensor = 's', words = { '1' = 0, '0' = 1 } }]";
     for (payload, value) in [("1", 0.0), ("0", 1.0), ("1.0", 0.0), (r#""1""#, 0.0), ("2", 2.0), ("\u{feff}1", 0.0)] {

@@ -192,6 +192,16 @@ fn a_frame_that_is_delivered_twice_counts_once_after_a_restart_too() {
 }
 
 #[test]
+fn a_frame_whose_count_is_left_out_as_zero_counts_once() {
+    let (network, start) = (start(), now() - 3_600_000);
+    let accepted = [("AAE=", 0), ("AAE=", 400), ("AAI=", 800)].map(|(data, at)| {
+        let uplink = json!({"rxInfo": [{"nsTime": start + at}], "fPort": 1, "data": data, "object": {"t": 4}});
+        hook(&network, "lora", uplink)["accepted"] == 1
+    });
+    assert_eq!(accepted, [true, false, true]);
+}
+
+#[test]
 fn a_request_with_a_key_counts_once_after_a_lost_disk() {
     let mut network = start();
     assert_eq!(deliver(&network, "d1", "/write", Some("k"), "t1 value=1"), 204);

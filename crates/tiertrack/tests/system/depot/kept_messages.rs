@@ -13,6 +13,8 @@ use crate::common::{DEPOTS, Network, SENSORS, now, succeeded, until, write_fleet
 const MAPPINGS: &str = "all = { webhook = true, values = [{ path = '*', sensor = '{key}' }] }
     named = { webhook = true, values = [{ path = 'v', sensor = 't1' }] }
     list = { webhook = true, time = 'at', time_optional = true, values = [{ path = '*', sensor = '{key}' }] }
+    door = { webhook = true, time = 'at', time_may_repeat = true, values = [{ path = '*', sensor = '{key}' }] }
+    both = { webhook = true, values = [{ path = 'v', sensor = 't1' }, { path = '*', sensor = '{key}' }] }
     plc = { measurement = 'plc', values = [{ path = 'fields.*', sensor = '{key}' }] }";
 const QUERIES: &str = "kinds = { sql = 'SELECT kind, count(*) FROM readings GROUP BY kind', every = '1d', within = 0 }";
 
@@ -166,15 +168,107 @@ fn after_a_change_of_paths(path: &str, body: &str) -> Vec<String> {
 }
 
 #[test]
-#[should_panic(expected = "it counts under both names")]
-fn known_issue_a_kept_reading_counts_twice_if_its_sensor_is_renamed_and_converted_at_once() {
+fn a_kept_reading_counts_once_if_its_sensor_is_renamed_and_converted_at_once() {
     let counted = after_a_change_of_paths("{ path = 'v', sensor = 'new', scale = 2 }", r#"{"v": 1, "z": 9}"#);
     assert_eq!(counted, ["t1=1", "z=9"], "it counts under both names");
 }
 
 #[test]
-#[should_panic(expected = "it has been dropped")]
-fn known_issue_a_kept_reading_is_dropped_if_it_equals_that_of_a_sensor_that_gave_way() {
+fn a_kept_reading_counts_though_it_equals_that_of_a_sensor_that_gave_way() {
     let counted = after_a_change_of_paths("{ path = 'w', sensor = 'new' }", r#"{"v": 1, "w": 1, "z": 9}"#);
     assert_eq!(counted, ["new=1", "t1=1", "z=9"], "it has been dropped");
+}
+
+#[test]
+fn a_kept_reading_counts_once_if_its_old_sensor_is_given_another_path() {
+    let paths = "{ path = 'v', sensor = 'new' }, { path = 'w', sensor = 't1' }";
+    assert_eq!(after_a_change_of_paths(paths, r#"{"v": 1, "w": 2, "z": 9}"#), ["t1=1", "z=9"]);
+}
+
+#[test]
+fn a_kept_reading_counts_for_each_sensor_that_its_path_is_read_as() {
+    let paths = "{ path = 'v', sensor = 'new' }, { path = 'v', sensor = 't1' }";
+    assert_eq!(after_a_change_of_paths(paths, r#"{"v": 1, "z": 9}"#), ["new=1", "t1=1", "z=9"]);
+}
+
+#[test]
+fn a_renamed_value_is_known_by_its_place_in_a_list_or_a_line_and_under_a_wildcard() {
+    let mut network = start_cut_off();
+    let mappings = "named = { webhook = true, values = [{ path = 'v', sensor = 'a', scale = 2 }, { path = 'w', sensor = 'b' }] }
+        both = { webhook = true, values = [{ path = '*', sensor = '{key}' }] }
+        gw = { measurement = 'gw', values = [{ path = 'fields.t1', sensor = 'c', scale = 2 }, { path = 'fields.x', sensor = 'z' }] }";
+    apply(&network, &[("sensors.csv", &with(&["a", "b", "c", "v", "z"])), ("mappings.toml", mappings)]);
+    hook(&network, "named", r#"[{"v": 1}, {"w": 1}]"#);
+    hook(&network, "both", r#"{"v": 2}"#);
+    assert_eq!(deliver(&network, "d1", "/write", None, "gw t1=3,x=3"), 204);
+    heal(&mut network);
+    until("the kept messages have been read again", || values(&network).iter().any(|it| it == "z=3"));
+    assert_eq!(values(&network), ["b=1", "t1=1", "t1=2", "t1=3", "z=3"]);
+}
+
+/// Open and shut under one time, beside whatever `more` has.
+fn open_and_shut(network: &Network, at: i64, more: &str) {
+    let body = format!(r#"[{{"at": {at}, "a": 1{more}}}, {{"at": {at}, "a": 0}}]"#);
+    assert_eq!(deliver(network, "d1", "/api/v1/webhooks/door", Some("k"), &body), 200);
+}
+
+#[test]
+fn kept_changes_under_one_time_count_once_if_their_request_is_sent_again() {
+    for (more, expected) in [("", &["a=0", "a=1"][..]), (r#", "t1": 4"#, &["a=0", "a=1", "t1=4"])] {
+        let mut network = start_cut_off();
+        apply(&network, &[("sensors.csv", &with(&["a"]))]);
+        let at = now();
+        (0..2).for_each(|_| open_and_shut(&network, at, more));
+        heal(&mut network);
+        await_count(&network, expected.len());
+        assert_eq!(values(&network), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "they count twice")]
+fn known_issue_kept_changes_count_twice_if_they_are_sent_again_once_their_sensor_is_known() {
+    let mut network = start_cut_off();
+    apply(&network, &[("sensors.csv", &with(&["a"]))]);
+    let at = now();
+    open_and_shut(&network, at, "");
+    heal(&mut network);
+    await_count(&network, 2);
+    open_and_shut(&network, at, "");
+    assert_eq!(values(&network), ["a=0", "a=1"], "they count twice");
+}
+
+/// Has the sensor `a` read, retires it, and adds it again for another owner.
+fn pass_on(network: &Network) {
+    hook(network, "all", r#"{"a": 4}"#);
+    let later = now() + 1000;
+    until("no clock could put the message after the next change", || now() > later);
+    apply(network, &[("sensors.csv", SENSORS)]);
+    apply(network, &[("sensors.csv", &format!("{SENSORS}a,d1,next\n"))]);
+}
+
+#[test]
+fn a_kept_reading_counts_for_the_owner_that_its_sensor_had_when_it_came() {
+    let mut network = start_cut_off();
+    apply(&network, &[("sensors.csv", &with(&["a"]))]);
+    pass_on(&network);
+    let later = now() + 1000;
+    until("no clock could put the message before that change", || now() > later);
+    hook(&network, "all", r#"{"a": 5}"#);
+    heal(&mut network);
+    assert_eq!(await_count(&network, 2), ["new", "next"]);
+    network.restart("d1");
+    hook(&network, "all", r#"{"a": 6}"#);
+    assert_eq!(values(&network), ["a=4", "a=5", "a=6"]);
+}
+
+#[test]
+#[should_panic(expected = "it is the next owner's")]
+fn known_issue_a_kept_reading_counts_for_the_next_owner_if_that_has_moved_the_sensor_away() {
+    let mut network = start_cut_off();
+    apply(&network, &[("sensors.csv", &with(&["a"]))]);
+    pass_on(&network);
+    apply(&network, &[("sensors.csv", &format!("{SENSORS}a,d2,next\n"))]);
+    heal(&mut network);
+    assert_eq!(await_count(&network, 1), ["new"], "it is the next owner's");
 }

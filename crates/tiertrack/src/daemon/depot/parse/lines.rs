@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use influxdb_line_protocol::{FieldValue, ParsedLine, parse_lines};
 use tiertrack_depot::Incoming;
-use tiertrack_mapping::unmarked;
+use tiertrack_mapping::{Place, unmarked};
 use tiertrack_query::{MAX_NAME, Time};
 
 use super::series::{Origin, Origins, Series, SeriesKey};
@@ -183,12 +183,12 @@ impl Writer<'_> {
         for (key, field) in &line.field_set {
             let origin = || Origin::plain(Series { key: series.clone(), field: key.to_string() });
             match key.as_str() {
-                VALUE => self.push(&line.series.measurement, value(field), origin)?,
+                VALUE => self.push(&line.series.measurement, Place::of_field(key), value(field), origin)?,
                 key if has_reading && !is_meant(key) => {
                     self.batch.note_extra(key);
                     self.keep(key, value(field), origin);
                 }
-                key => self.push(key, value(field), origin)?,
+                key => self.push(key, Place::of_field(key), value(field), origin)?,
             }
         }
         Ok(false)
@@ -211,6 +211,7 @@ impl Writer<'_> {
     pub fn push(
         &mut self,
         sensor: &str,
+        place: Place,
         value: Result<i64, Flaw>,
         origin: impl FnOnce() -> Origin,
     ) -> Result<(), BadBody> {
@@ -220,6 +221,7 @@ impl Writer<'_> {
         };
         self.batch.push_as(value.and_then(|value| Ok(Incoming { sensor, time: self.time?, value })), self.dating)?;
         self.batch.items.last_mut().into_iter().flatten().for_each(|item| item.origin = origin);
+        self.batch.place_last(place);
         Ok(())
     }
 }

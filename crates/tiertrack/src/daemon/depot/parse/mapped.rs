@@ -23,7 +23,9 @@ pub fn mapped(
     for reading in &extraction.readings {
         match reading {
             Ok(reading) => {
-                batch.push_as(incoming(reading), dating(reading)).map(|()| batch.frame_last(reading.frame))?
+                batch.push_as(incoming(reading), dating(reading))?;
+                batch.frame_last(reading.frame);
+                batch.place_last(reading.place);
             }
             Err(bad) => batch.push(Err(Flaw::from(*bad)))?,
         }

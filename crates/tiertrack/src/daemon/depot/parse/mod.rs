@@ -26,9 +26,9 @@ pub use published::Published;
 pub use series::{Naming, Origin, Series, SeriesKey, line_of};
 use tiertrack_depot::{Incoming, Malformed};
 use tiertrack_log::MAX_BATCH;
-use tiertrack_mapping::{BadReading, Unusable};
+use tiertrack_mapping::{BadReading, Place, Unusable};
 use tiertrack_protocol::timing::READING_AHEAD;
-use tiertrack_query::{MAX_NAME, Time};
+use tiertrack_query::{MAX_NAME, Time, Version};
 
 use super::strangers::{Part, Stranger};
 
@@ -113,6 +113,8 @@ struct Item {
     origin: Option<u32>,
     /// The LoRaWAN frame that it came in.
     frame: Option<NonZeroU64>,
+    /// Where its value was in its message or line, unless that was the depot's own JSON.
+    place: Option<Place>,
 }
 
 impl Item {
@@ -140,8 +142,8 @@ pub struct Batch {
     pub removed: Arc<OnceLock<Vec<usize>>>,
     /// A stranger in it has no time.
     pub may_keep_undated: bool,
-    /// Its readings were acknowledged before the depot heard of their sensors.
-    pub was_kept: bool,
+    /// Its readings were acknowledged before the depot heard of their sensors. They go to the stays that those had in this version of the fleet.
+    pub kept_for: Option<Version>,
     /// How often something was passed over.
     passed_over: usize,
     /// If it is too wide, the rest is left for its sender to offer again, and is not rejected.
@@ -191,6 +193,14 @@ impl Batch {
         self.items.last_mut().into_iter().flatten().for_each(|item| item.frame = frame);
     }
 
+    fn place_last(&mut self, place: Place) {
+        self.items.last_mut().into_iter().flatten().for_each(|item| item.place = Some(place));
+    }
+
+    pub fn place_of(&self, index: usize) -> Option<Place> {
+        self.items[index].as_ref().ok()?.place
+    }
+
     /// The readings of LoRaWAN frames, with their indexes.
     pub fn framed(&self) -> impl Iterator<Item = (usize, Incoming<'_>, u64)> {
         let items = self.items.iter().enumerate().filter_map(|(index, item)| Some((index, item.as_ref().ok()?)));
@@ -225,7 +235,8 @@ impl Batch {
             let start = self.names.len();
             // One long name can stand for thousands of readings. What is kept of it is still too long to be any sensor's.
             self.names.push_str(&sensor[..sensor.ceil_char_boundary(MAX_NAME + 1)]);
-            Item { sensor: start..self.names.len(), time, value, dating, is_fixed: false, origin: None, frame: None }
+            let sensor = start..self.names.len();
+            Item { sensor, time, value, dating, is_fixed: false, origin: None, frame: None, place: None }
         }));
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use influxdb_line_protocol::{FieldValue, ParsedLine};
 use serde_json::Value;
-use tiertrack_mapping::{Extracted, Line, Mapping, Site};
+use tiertrack_mapping::{Extracted, Line, Mapping, Place, Site};
 use tiertrack_query::MAX_NAME;
 
 use super::lines::{VALUE, Writer, value};
@@ -47,8 +47,8 @@ impl Writer<'_> {
         };
         for reading in found.readings {
             match reading {
-                Ok(Extracted { sensor, value, field, .. }) => {
-                    self.push(&sensor, decimal::value(&value), || origin(&sensor, field))?
+                Ok(Extracted { sensor, value, field, place, .. }) => {
+                    self.push(&sensor, place, decimal::value(&value), || origin(&sensor, field))?
                 }
                 Err(bad) => self.batch.push(Err(bad.into()))?,
             }
@@ -105,7 +105,7 @@ impl Writer<'_> {
                 meant: meant(vocabulary, message, sensor),
                 ..Origin::plain(Series { key: series.clone(), field: key.to_string() })
             };
-            self.push(sensor, value, origin)?;
+            self.push(sensor, Place::of_field(key), value, origin)?;
         }
         Ok(())
     }

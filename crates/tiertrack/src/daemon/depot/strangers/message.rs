@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_mapping::{Captures, unmarked};
+use tiertrack_mapping::{Captures, Place, unmarked};
 use tiertrack_query::{Time, Version};
 
 use super::Stranger;
@@ -24,6 +24,9 @@ pub struct Message {
     pub time: Option<Time>,
     /// If it may be sent again, a hash that is then the same, as its time is.
     pub id: Option<u64>,
+    /// Its broker says that it has not been sent before, though an earlier one may have had its id.
+    #[serde(default)]
+    pub is_new: bool,
     pub form: Form,
     /// The version of the fleet that it was read under.
     pub fleet: Version,
@@ -44,12 +47,47 @@ pub struct Part {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Judged(String, i64, #[serde(skip)] usize);
+struct Judged(String, i64, #[serde(default)] Option<Place>, #[serde(skip)] usize);
+
+/// The values of a message that have counted under names which no longer take them.
+struct Renamed {
+    places: HashSet<Place>,
+    /// The depot's own JSON has no places, so there a value is known only by itself. Each is with whether it had one.
+    values: HashSet<(i64, bool)>,
+}
+
+impl Renamed {
+    fn among(judged: &[Judged], read: &[(Stranger, Option<Place>)], vocabulary: &Vocabulary) -> Renamed {
+        let names = HashSet::<_>::from_iter(read.iter().map(|it| &it.0.sensor));
+        let placed = HashSet::<_>::from_iter(read.iter().map(|it| (&it.0.sensor, it.1)));
+        let is_retired = |name| vocabulary.retired.contains_key(name) && !vocabulary.moved_at.contains_key(name);
+        let still_takes = |Judged(name, _, place, _): &Judged| match place {
+            Some(_) => placed.contains(&(name, *place)) || placed.contains(&(name, None)),
+            None => names.contains(name),
+        };
+        let gave_way = Vec::from_iter(judged.iter().filter(|it| !still_takes(it) || is_retired(&it.0)));
+        Renamed {
+            places: gave_way.iter().filter_map(|it| it.2).collect(),
+            values: gave_way.iter().map(|it| (it.1, it.2.is_some())).collect(),
+        }
+    }
+
+    fn has_place(&self, place: Option<Place>) -> bool {
+        place.is_some_and(|it| self.places.contains(&it))
+    }
+
+    fn has(&self, place: Option<Place>, value: i64) -> bool {
+        self.has_place(place)
+            || self.values.contains(&(value, false))
+            || place.is_none() && self.values.contains(&(value, true))
+    }
+}
 
 impl Part {
     /// Its items are the batch's from `first` on.
     pub fn new(text: &[u8], (batch, first): (&Batch, usize), strangers: Vec<Stranger>, has_rest: bool) -> Part {
-        let judged = batch.readings_from(first).map(|(index, it)| Judged(it.sensor.to_owned(), it.value, index));
+        let readings = batch.readings_from(first);
+        let judged = readings.map(|(index, it)| Judged(it.sensor.to_owned(), it.value, batch.place_of(index), index));
         let text = String::from_utf8_lossy(&unmarked(text)).into_owned();
         Part { text, strangers, judged: judged.collect(), has_rest }
     }
@@ -57,7 +95,7 @@ impl Part {
     /// Call with the indexes, in order, of the items that turned out to be unused.
     pub fn leave_out(&mut self, unused: &[usize]) {
         let count = self.judged.len();
-        self.judged.retain(|it| unused.binary_search(&it.2).is_err());
+        self.judged.retain(|it| unused.binary_search(&it.3).is_err());
         self.has_rest |= self.judged.len() < count;
     }
 
@@ -89,20 +127,21 @@ impl Message {
     fn read_again(&self, part: &Part, arrival: Time, vocabulary: &Vocabulary) -> Vec<Stranger> {
         let batch = (vocabulary.fleet != self.fleet).then(|| self.parse(part.text.as_bytes(), arrival, vocabulary));
         let Some(batch) = batch.flatten() else { return part.strangers.clone() };
-        let read = Vec::from_iter(batch.as_strangers());
-        let names = HashSet::<_>::from_iter(read.iter().map(|it| it.sensor.clone()));
+        let places = batch.readings_from(0).map(|(index, _)| batch.place_of(index));
+        let read = Vec::from_iter(batch.as_strangers().zip(places));
+        let names = HashSet::<_>::from_iter(read.iter().map(|it| it.0.sensor.clone()));
         let judged = HashSet::<_>::from_iter(part.judged.iter().map(|it| &it.0));
         let foreseen = HashMap::<_, _>::from_iter(part.strangers.iter().rev().map(|it| (&it.sensor, it)));
         // A value that has counted under a name that has since given way must not count under the new one too.
-        let is_retired = |name| vocabulary.retired.contains_key(name) && !vocabulary.moved_at.contains_key(name);
-        let gave_way = part.judged.iter().filter(|it| !names.contains(&it.0) || is_retired(&it.0));
-        let renamed = HashSet::<_>::from_iter(gave_way.map(|it| it.1));
+        let renamed = Renamed::among(&part.judged, &read, vocabulary);
 
         let mut all = Vec::new();
-        for it in read.into_iter().filter(|it| !judged.contains(&it.sensor) || foreseen.contains_key(&it.sensor)) {
+        for (it, place) in read {
             let (came, date) = match foreseen.get(&it.sensor) {
+                // Both names had it then. The old one may have given way only in a later change.
+                Some(_) if renamed.has_place(place) && vocabulary.has_just_come(&it.sensor) => continue,
                 Some(then) => (then.came, Some(then.time).filter(|_| then.is_undated()).or(self.time)),
-                None if renamed.contains(&it.value) => continue,
+                None if judged.contains(&it.sensor) || renamed.has(place, it.value) => continue,
                 None => (vocabulary.came_by(&it.sensor, self.fleet), self.time),
             };
             let time = date.filter(|_| it.is_undated()).unwrap_or(it.time);

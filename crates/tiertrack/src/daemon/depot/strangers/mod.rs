@@ -6,6 +6,7 @@
 //!
 //! Only those count that came after the change. A move's time is in the config, and the roots are asked for an addition's.
 
+mod dates;
 mod message;
 mod spacing;
 
@@ -14,17 +15,18 @@ use std::io;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_depot::{Incoming, IntakeError};
 use tiertrack_protocol::rejections::Reason;
-use tiertrack_protocol::timing::{MOVE_NOTICE, READING_AHEAD};
+use tiertrack_protocol::timing::MOVE_NOTICE;
 use tiertrack_query::{Time, Version};
 use tokio::sync::Mutex;
 
+use self::dates::Dates;
 pub use self::message::{Form, Message, Part};
 use self::spacing::Spacing;
 use super::gateways::KeyUse;
@@ -89,14 +91,42 @@ impl Stranger {
     /// Whether the depot would have taken it, if it had heard at once of each move.
     fn belongs_here(&self, arrival: Time, vocabulary: &Vocabulary) -> bool {
         let came = vocabulary.came.get(&self.sensor).into_iter().flatten().find(|&&time| Some(time) > self.came);
-        came.is_some_and(|&came| came <= self.time.max(arrival + MOVE_NOTICE.as_millis() + CLOCKS_APART))
-            && !self.had_left(vocabulary)
+        came.is_some_and(|&came| self.follows_move(arrival, came)) && !self.had_left(vocabulary)
     }
 
     /// The version of the fleet that has since added its sensor here.
     fn added_in(&self, vocabulary: &Vocabulary) -> Option<Version> {
         let mut versions = vocabulary.added.get(&self.sensor)?.iter().copied();
         versions.find(|&version| version > self.fleet).filter(|_| !self.had_left(vocabulary))
+    }
+
+    /// Whether a move at this time would have been heard of, or had been made, when it came.
+    fn follows_move(&self, arrival: Time, came: Time) -> bool {
+        came <= self.time.max(arrival + MOVE_NOTICE.as_millis() + CLOCKS_APART)
+    }
+
+    /// Its sensor may have been put here several times since, for one owner after another. Returns the last version of the fleet
+    /// before a stay that began after it came, or else the version whose time that waits for.
+    fn kept_for(
+        &self,
+        arrival: Time,
+        vocabulary: &Vocabulary,
+        applied: &BTreeMap<Version, Time>,
+    ) -> Result<Version, Version> {
+        let is_addition = |version| vocabulary.added.get(&self.sensor).is_some_and(|all| all.contains(version));
+        let numbered = vocabulary.numbered.get(&self.sensor).into_iter().flatten();
+        let stays =
+            numbered.filter(|(version, came)| *version > self.fleet && (came.is_some() || is_addition(version)));
+        for &(version, came) in stays.skip(1) {
+            let had_begun = match came {
+                Some(came) => self.follows_move(arrival, came),
+                None => *applied.get(&version).ok_or(version)? <= arrival,
+            };
+            if !had_begun {
+                return Ok(version - 1);
+            }
+        }
+        Ok(Version::MAX)
     }
 
     fn had_left(&self, vocabulary: &Vocabulary) -> bool {
@@ -135,18 +165,24 @@ struct Files {
 }
 
 struct Waiting {
-    /// In the order in which they came.
-    strangers: Vec<Stranger>,
+    /// By the version of the fleet that they are [for](Stranger::kept_for), in the order in which they came.
+    strangers: BTreeMap<Version, Vec<Stranger>>,
     /// The versions that have added the sensors of any that are kept, whether or not those turn out to belong here.
     additions: BTreeSet<Version>,
 }
 
 impl Files {
-    fn open(data: &Path) -> Files {
+    /// Shows `dates` the times that have been given.
+    fn open(data: &Path, dates: &mut Dates) -> Files {
         let (mut ends, mut dropped_to) = ([None; 2], None);
         let [older, newer] = [0, 1].map(|no| {
             SideFile::open(data.join(NAMES[no]), |_, record| match record {
-                Record::Kept(arrival, _) => ends[no] = Some(arrival),
+                Record::Kept(arrival, messages) => {
+                    ends[no] = Some(arrival);
+                    for (time, mut message) in messages.into_iter().filter_map(|it| Some((it.time?, it))) {
+                        dates.give(&mut message, arrival, Some(time));
+                    }
+                }
                 Record::Dropped(time) => dropped_to = Some(time),
                 Record::Admitted(_) | Record::Added(_) => {}
             })
@@ -191,8 +227,8 @@ impl Files {
 
     /// Those that belong here, and that intake has not had.
     fn waiting(&self, vocabulary: &Vocabulary) -> io::Result<Waiting> {
-        // With the version that added its sensor, unless a move brought that.
-        let mut kept = Vec::<(Stranger, Option<Version>)>::new();
+        // With the version that added its sensor, unless a move brought that, and its arrival.
+        let mut kept = Vec::<(Stranger, Option<Version>, Time)>::new();
         let (mut additions, mut spacing) = (BTreeSet::new(), Spacing::default());
         for (name, _) in NAMES.into_iter().zip([&self.older, &self.newer]).filter(|(_, file)| file.length() > 0) {
             // To open it waits out a disk's errors, and every new message would wait too.
@@ -205,7 +241,7 @@ impl Files {
                             message.newcomers(at, vocabulary).into_iter().filter(|it| !spacing.is_repeat(it, &message))
                         {
                             if it.belongs_here(at, vocabulary) {
-                                kept.push((it, None));
+                                kept.push((it, None, at));
                             } else if let Some(added) = it.added_in(vocabulary) {
                                 additions.insert(added);
                                 let came_by = it.time.max(at + CLOCKS_APART);
@@ -213,7 +249,7 @@ impl Files {
                                     self.applied
                                         .get(&added)
                                         .filter(|&&time| time <= came_by)
-                                        .map(|_| (it, Some(added))),
+                                        .map(|_| (it, Some(added), at)),
                                 );
                             }
                         }
@@ -221,7 +257,7 @@ impl Files {
                     }
                 }
                 Record::Admitted(by) => {
-                    kept.retain(|(it, added)| {
+                    kept.retain(|(it, added, _)| {
                         added.is_some() || by.get(&it.sensor).is_none_or(|&came| came <= it.came)
                     });
                 }
@@ -232,7 +268,18 @@ impl Files {
                 Record::Dropped(_) => {}
             });
         }
-        Ok(Waiting { strangers: kept.into_iter().map(|it| it.0).collect(), additions })
+        let (mut strangers, mut is_in_doubt) = (BTreeMap::<_, Vec<_>>::new(), false);
+        for (it, _, at) in kept {
+            match it.kept_for(at, vocabulary, &self.applied) {
+                Ok(fleet) => strangers.entry(fleet).or_default().push(it),
+                Err(awaited) => (is_in_doubt, _) = (true, additions.insert(awaited)),
+            }
+        }
+        // What intake has had is recorded by sensor and by version, so the others wait too.
+        if is_in_doubt {
+            strangers.clear();
+        }
+        Ok(Waiting { strangers, additions })
     }
 
     /// Returns whether the roots have said when a version was applied that some wait for.
@@ -250,26 +297,20 @@ impl Files {
 #[derive(Clone)]
 pub struct Strangers {
     files: Arc<Mutex<Files>>,
-    last_date: Arc<AtomicI64>,
+    dates: Arc<std::sync::Mutex<Dates>>,
     failures: Arc<AtomicU64>,
 }
 
 impl Strangers {
     pub fn open(data: &Path) -> Strangers {
-        Strangers { files: Arc::new(Files::open(data).into()), last_date: Arc::default(), failures: Arc::default() }
+        let mut dates = Dates::default();
+        let files = Files::open(data, &mut dates);
+        Strangers { files: Arc::new(files.into()), dates: Arc::new(dates.into()), failures: Arc::default() }
     }
 
-    /// Gives a message the time that it had `before`, or else one that no other has had. Returns that.
+    /// See [`Dates::give`].
     pub fn date(&self, message: &mut Message, now: Time, before: Option<Time>) -> Time {
-        let next = self.last_date.load(Relaxed) + 1;
-        // One that a fast clock gave must not carry all that follow it into the future.
-        let time = before.unwrap_or(if next > now + READING_AHEAD { now } else { now.max(next) });
-        let strangers = message.parts.iter_mut().flat_map(|part| &mut part.strangers);
-        for it in strangers.filter(|it| it.is_undated()) {
-            it.time = time;
-            self.last_date.store(time, Relaxed);
-        }
-        *message.time.insert(time)
+        self.dates.lock().unwrap_or_else(std::sync::PoisonError::into_inner).give(message, now, before)
     }
 
     /// Has `log` log a request, and keeps what may have strangers. Those of a request with a key get the time that is logged under that.
@@ -283,7 +324,9 @@ impl Strangers {
         let Batch { key, lacks_strangers, lacks_parts_from, .. } = batch;
         let (parts, removed) = (std::mem::take(&mut batch.parts), batch.removed.clone());
         batch.may_keep_undated = parts.iter().flat_map(|part| &part.strangers).any(Stranger::is_undated);
-        let mut message = Message { time: None, id: key.map(|it| it.key as u64), form, fleet: read_with.fleet, parts };
+        // A key under which nothing is logged may come again with another body.
+        let id = key.map(|it| it.key as u64 ^ it.body);
+        let mut message = Message { time: None, id, is_new: false, form, fleet: read_with.fleet, parts };
         self.date(&mut message, task.date(), None);
         self.admit(task).await;
         let reply = log(batch).await?;
@@ -351,12 +394,15 @@ impl Strangers {
         }
         let (waiting, mut files, vocabulary) =
             task.background.run(move || (files.waiting(&vocabulary), files, vocabulary)).await;
-        let Waiting { strangers: waiting, mut additions } = waiting?;
-        let undated = waiting.iter().rev().filter(|it| it.is_undated()).map(|it| (it.sensor.clone(), Some(it.time)));
+        let Waiting { strangers, mut additions } = waiting?;
+        let waiting = || strangers.values().flatten();
+        let undated = waiting().rev().filter(|it| it.is_undated()).map(|it| (it.sensor.clone(), Some(it.time)));
         task.note_undated(BTreeMap::from_iter(undated).into_iter().collect()).await;
-        for some in waiting.chunks(AT_ONCE) {
+        for (fleet, some) in
+            strangers.iter().flat_map(|(&fleet, all)| std::iter::repeat(fleet).zip(all.chunks(AT_ONCE)))
+        {
             let mut batch = Batch::default();
-            batch.was_kept = true;
+            batch.kept_for = Some(fleet);
             some.iter().try_for_each(|it| batch.push_stranger(it, &vocabulary)).expect("a batch has room for so many");
             mqtt::log(task, batch).await?;
         }
@@ -376,7 +422,7 @@ impl Strangers {
         }
         let (done, awaited): (BTreeSet<_>, _) = additions.into_iter().partition(|it| files.applied.contains_key(it));
         files.awaited = awaited;
-        let by = BTreeMap::from_iter(waiting.iter().map(|it| (it.sensor.clone(), vocabulary.last_came(&it.sensor))));
+        let by = BTreeMap::from_iter(waiting().map(|it| (it.sensor.clone(), vocabulary.last_came(&it.sensor))));
         task.note_kept_logged(vocabulary.clone(), files.awaited.is_empty()).await;
         files.searched_with = vocabulary;
         if !by.is_empty() {
@@ -415,7 +461,7 @@ mod tests {
     fn van(time: Time, came: Option<Time>) -> Message {
         let van = Stranger { came, ..Stranger::new(Incoming { sensor: "van", time, value: 4 }, Dating::Stated) };
         let parts = vec![Part::new(b"", (&Batch::default(), 0), vec![van], true)];
-        Message { time: None, id: None, form: Form::Webhook("gone".into()), fleet: 0, parts }
+        Message { time: None, id: None, is_new: false, form: Form::Webhook("gone".into()), fleet: 0, parts }
     }
 
     fn after_moves(came: &[Time], left: Option<Time>) -> Vocabulary {
@@ -430,18 +476,19 @@ mod tests {
     #[test]
     fn those_wait_that_came_during_a_stay_of_which_the_depot_had_not_heard_until_they_are_admitted() {
         let dir = tempfile::tempdir().unwrap();
-        let mut files = Files::open(dir.path());
+        let mut files = Files::open(dir.path(), &mut Dates::default());
         // The third is from the logger's memory.
         for (arrival, time) in [(1, 1), (3, 3), (3, 0), (5, 5), (7, 7)] {
             files.keep(arrival * MINUTE, vec![van(time * MINUTE, None)]).unwrap();
         }
         let minutes = |came: &[Time], left| {
             Vec::from_iter(
-                Files::open(dir.path())
+                Files::open(dir.path(), &mut Dates::default())
                     .waiting(&after_moves(came, left))
                     .unwrap()
                     .strangers
-                    .iter()
+                    .values()
+                    .flatten()
                     .map(|it| it.time / MINUTE),
             )
         };
@@ -456,9 +503,43 @@ mod tests {
     }
 
     #[test]
+    fn a_changed_value_is_left_out_only_if_its_broker_marks_it_as_a_repeat() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut files = Files::open(dir.path(), &mut Dates::default());
+        for (id, value, is_new) in
+            [(1, 1, true), (2, 0, true), (1, 1, false), (2, 0, false), (1, 1, true), (3, 0, false)]
+        {
+            let mut message = Message { id: Some(id), is_new, ..van(MINUTE, None) };
+            let it = &mut message.parts[0].strangers[0];
+            (it.value, it.dating) = (value, Dating::Repeatable);
+            files.keep(MINUTE, vec![message]).unwrap();
+        }
+        let waiting = files.waiting(&after_moves(&[0], None)).unwrap().strangers;
+        assert_eq!(Vec::from_iter(waiting.values().flatten().map(|it| it.value)), [1, 0, 1, 0]);
+    }
+
+    #[test]
+    fn readings_without_times_keep_their_order_through_a_repeat_and_a_restart() {
+        let dir = tempfile::tempdir().unwrap();
+        let keep = |strangers: &Strangers, value, now, before| {
+            let mut message = van(0, None);
+            let it = &mut message.parts[0].strangers[0];
+            (it.value, it.dating) = (value, Dating::OnArrival);
+            let time = strangers.date(&mut message, now, before);
+            strangers.files.blocking_lock().keep(now, vec![message]).unwrap();
+            time - MINUTE
+        };
+        let strangers = Strangers::open(dir.path());
+        assert_eq!([0, 1, 2].map(|value| keep(&strangers, value, MINUTE, None)), [0, 1, 2]);
+        assert_eq!(keep(&strangers, 0, MINUTE, Some(MINUTE)), 0);
+        assert_eq!(keep(&strangers, 3, MINUTE, None), 3);
+        assert_eq!(keep(&Strangers::open(dir.path()), 4, MINUTE + 1, None), 4);
+    }
+
+    #[test]
     fn a_file_that_cannot_be_read_is_an_error() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut files, path) = (Files::open(dir.path()), dir.path().join(NAMES[1]));
+        let (mut files, path) = (Files::open(dir.path(), &mut Dates::default()), dir.path().join(NAMES[1]));
         files.keep(MINUTE, vec![van(MINUTE, None)]).unwrap();
         std::fs::remove_file(&path).and_then(|()| std::fs::create_dir(&path)).unwrap();
         assert!(files.waiting(&after_moves(&[0], None)).is_err());
@@ -467,11 +548,20 @@ mod tests {
     #[test]
     fn each_outlasts_one_change_of_files_and_not_two() {
         let dir = tempfile::tempdir().unwrap();
-        let mut files = Files::open(dir.path());
+        let mut files = Files::open(dir.path(), &mut Dates::default());
         files.keep(MINUTE, vec![van(MINUTE, None)]).unwrap();
         for count in [1, 0, 0] {
             files.forget_older().unwrap();
-            assert_eq!(Files::open(dir.path()).waiting(&after_moves(&[0], None)).unwrap().strangers.len(), count);
+            assert_eq!(
+                Files::open(dir.path(), &mut Dates::default())
+                    .waiting(&after_moves(&[0], None))
+                    .unwrap()
+                    .strangers
+                    .values()
+                    .flatten()
+                    .count(),
+                count
+            );
         }
     }
 }
