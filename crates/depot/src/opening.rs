@@ -93,7 +93,9 @@ impl<L: Log> Depot<L> {
         let has_place = self.has_place(cursor)?;
         let break_ahead = self.log.tip().facts.broke.map(|it| it.logged_at).filter(|&at| at > cursor.time);
         let has_break = has_place && break_ahead == Some(cursor.time + 1);
-        if (has_break || has_place && !cursor.is_at_break()) && self.awaits_sequel(now, cursor)? {
+        // This log has the newest end, which would stop the search. Once the break is undone, what copies have of its hole is found.
+        let has_hole_ahead = break_ahead.is_some() && ahead.is_some();
+        if (has_break || has_place && !cursor.is_at_break() && !has_hole_ahead) && self.awaits_sequel(now, cursor)? {
             return Ok(Fit::NotYet);
         }
         let switch = if cursor.is_at_break() {

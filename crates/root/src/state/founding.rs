@@ -162,6 +162,45 @@ mod tests {
         }
     }
 
+    /// The roots of a network with two hubs, of which the second is never heard.
+    fn founded_with_two_hubs(time: Time) -> State {
+        let fleet = Fleet {
+            hubs: ["h", "away"].map(|name| FleetHub { name: name.into(), address: None }).into(),
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+            ..Fleet::default()
+        };
+        let (mut state, catalog) = (State::default(), Catalog::found(&fleet, &Default::default()).unwrap().into());
+        state.apply(Command::Found { catalog, tuning: Tuning::default(), admin: [0; 32], time });
+        state
+    }
+
+    fn unsigned_to_if_founded_anew(earlier: &State) -> Option<Time> {
+        let mut anew = founded_with_two_hubs(2);
+        anew.take_own_history(Some(earlier.history_head()), earlier.history().blocks().to_vec());
+        anew.unsigned_to()
+    }
+
+    #[test]
+    fn an_upgrade_enters_the_history_though_a_hub_is_away() {
+        let mut upgraded = founded_with_two_hubs(1);
+        upgraded.gathering = Gathering::after_restore();
+        upgraded.note_upgrade();
+        upgraded.allow_unsigned_copies(5000);
+        upgraded.depots[0].reported.cursor.time = 4000;
+        upgraded.tend_hubs(tiertrack_protocol::timing::TICK);
+        assert_eq!(unsigned_to_if_founded_anew(&upgraded), None, "the hubs may hold a longer history");
+        upgraded.give_up_on_hubs("operator".into(), 5000, vec!["h".into()]);
+        upgraded.tend_hubs(tiertrack_protocol::timing::TICK);
+        assert_eq!(upgraded.awaited_hubs().count(), 1);
+        assert_eq!(unsigned_to_if_founded_anew(&upgraded), Some(86_405_000));
+    }
+
+    #[test]
+    #[should_panic(expected = "its copies need a signature")]
+    fn known_issue_roots_that_are_founded_anew_on_a_history_of_0_4_disown_its_copies() {
+        assert!(unsigned_to_if_founded_anew(&founded_with_two_hubs(1)).is_some(), "its copies need a signature");
+    }
+
     #[test]
     fn an_upgrade_believes_the_copies_of_a_log_that_is_ahead() {
         let (mut state, three_days) = (State::default(), 3 * 86_400_000);

@@ -34,9 +34,12 @@ impl State {
     }
 
     /// Call at each tick. A converted folder waits for no hub, but roots that cover nothing may have yet to hear of an earlier founding.
+    /// A backup's upgrade waits only for the first hub, which shows whether the history is longer. Another may be away for weeks.
     pub(super) fn record_upgrade_of_folder(&mut self) {
         let covers_any = || self.depots.iter().any(|it| it.reported.cursor.covered_to().is_some());
-        if self.has_unrecorded_upgrade && !self.gathering.bars_changes && covers_any() {
+        let working_hubs = || self.catalog.hubs.iter().filter(|hub| !hub.retired).count();
+        let is_whole = || !self.is_gathering() && self.awaited_hubs().count() < working_hubs().max(1);
+        if self.has_unrecorded_upgrade && is_whole() && covers_any() {
             self.record_any_upgrade();
         }
     }

@@ -281,3 +281,27 @@ fn a_late_reading_has_the_run_of_its_far_neighbour_fetched() {
     world.run_for(10_000).unwrap();
     assert_eq!(source(&mut world).readings, 5);
 }
+
+/// The backup is from before the depot had reported, so the roots know as little as if they were founded anew.
+#[test]
+fn a_restore_lists_as_lost_only_the_part_of_a_hole_that_the_archive_lacks() {
+    let mut world = World::new(Plan { has_archive: true, ..plan() }, false).unwrap();
+    (world.feeding, world.has_own_checker) = (false, true);
+    play(&mut world, &[(CUT, 10_000), (Action::BackupRoots, 0), (MEND, 30_000)]);
+    (0..3).for_each(|_| read(&mut world, 0, 1, 5000));
+    let archived = world.sites[1].log().tip().last_logged_at().unwrap();
+    while source(&mut world).archived_to < Some(archived) {
+        world.run_for(1000).unwrap();
+    }
+    let unarchived = now(&world);
+    read(&mut world, 0, 1, 3000);
+    super::fixtures::wipe(&mut world, 1, true);
+    after(&mut world, START, 60_000);
+    assert!(source(&mut world).broke_at.is_some());
+    read(&mut world, 0, 1, 10_000);
+    after(&mut world, Action::RestoreRoots, 120_000);
+    let source = source(&mut world);
+    assert!(source.lost.iter().all(|lost| lost.0 > archived), "archived readings are called lost: {source:?}");
+    assert!(source.lost.iter().any(|lost| lost.0 <= unarchived + 1000 && unarchived <= lost.1), "{source:?}");
+    assert_eq!((source.readings, source.pending, source.stale), (4, 0, false));
+}
