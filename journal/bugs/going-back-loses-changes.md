@@ -13,6 +13,6 @@ A revoked token stayed revoked.
 
 **Cost.** Four bytes for each such entry, and a line in the audit log of 0.4.0 that says that nothing was revoked again.
 
-**What is left.** A revival of retired sensors makes a version of the catalog that 0.4.0 cannot make, so it cannot be passed over.
+**What is left.** A revival of retired sensors makes a version of the catalog that 0.4.0 cannot make, so it cannot be passed over. Nor can [a change that it would make otherwise](upgrade-made-old-changes-by-new-rules.md).
 
 **Tests.** `release_0_4_reads_past_the_entries_that_it_does_not_know` and `known_issue_going_back_to_0_4_loses_the_changes_after_a_revival` decode by the shapes of 0.4.0, and run no program of it.

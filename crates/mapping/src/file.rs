@@ -26,6 +26,18 @@ pub struct Definition {
     pub text: Arc<str>,
 }
 
+impl Definition {
+    /// Without the keys that that release refuses, which are all that its presets lack.
+    pub fn as_in_release_0_4(&self) -> Definition {
+        let (name, mut mapping): (String, Mapping) =
+            serde_json::from_str(&self.text).expect("it was checked when it was defined");
+        (mapping.unless, mapping.ignore_tags) = Default::default();
+        mapping.codec.iter_mut().for_each(|codec| codec.count = None);
+        let text = serde_json::to_string(&(name, mapping)).expect("a mapping can be serialised");
+        Definition { text: text.into(), ..self.clone() }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Problem {
     pub line: usize,

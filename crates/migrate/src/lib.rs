@@ -16,6 +16,8 @@
 
 mod decode;
 pub mod depot;
+#[cfg(test)]
+mod edition_tests;
 mod error;
 mod first_release;
 #[cfg(test)]

@@ -221,7 +221,7 @@ fn release_0_4_reads_past_the_entries_that_it_does_not_know() {
         Act::FleetShown { depot: 0, fleet: 1, at: 5 },
         Act::Upgraded { unsigned_to: 5, ahead: [].into() },
     ] {
-        let entry = Entry { version: 1, time: 2, who: "operator".into(), branch: 3, act };
+        let entry = Entry { version: 1, time: 2, who: "operator".into(), branch: 3, act, rests_on_edition: false };
         let bytes = entry.to_bytes();
         assert!(is_read_by_release_0_4(&bytes), "release 0.4.0 cannot read past {entry:?}");
         assert_eq!(format!("{:?}", Entry::from_bytes(&bytes).unwrap()), format!("{entry:?}"));
@@ -233,11 +233,11 @@ fn release_0_4_reads_past_the_entries_that_it_does_not_know() {
 fn known_issue_going_back_to_0_4_loses_the_changes_after_a_revival() {
     use tiertrack_protocol::history::{Act, Entry};
     let act = Act::Revived { depot: 0, sensors: Vec::new() };
-    let entry = Entry { version: 1, time: 2, who: String::new(), branch: 3, act };
+    let entry = Entry { version: 1, time: 2, who: String::new(), branch: 3, act, rests_on_edition: false };
     assert!(is_read_by_release_0_4(&entry.to_bytes()), "release 0.4.0 cannot read past this entry");
 }
 
 /// That release ignores what follows an entry.
-fn is_read_by_release_0_4(entry: &[u8]) -> bool {
+pub(crate) fn is_read_by_release_0_4(entry: &[u8]) -> bool {
     (1..=entry.len()).any(|end| Release::V0_4.decode("Entry", &entry[..end]).is_ok())
 }

@@ -54,6 +54,8 @@ pub struct Catalog {
     pub branches: Vec<crate::Branch>,
     #[serde(skip)]
     pub(crate) names: std::sync::OnceLock<Arc<crate::name_index::NameIndex>>,
+    #[serde(skip)]
+    pub(crate) edition: crate::Edition,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use indexmap::{IndexMap, IndexSet};
 
 use crate::condition::Label;
 use crate::sql::Schema;
-use crate::{Catalog, DepotId, Fleet, FleetDiff, Problems, Profile, SensorNo};
+use crate::{Catalog, DepotId, Edition, Fleet, FleetDiff, Problems, Profile, SensorNo};
 
 /// For each sensor.
 const MOST_DROPPED: usize = 16;
@@ -139,16 +139,19 @@ impl Catalog {
         for (sensor, &set) in all() {
             newest.get_mut(&sensor.name).into_iter().for_each(|it| *it = (sensor.added, set).max(*it));
         }
+        let fills_all = self.edition == Edition::Release0_4;
         for depot in self.depots.iter_mut().map(|depot| &mut **depot) {
             let row = depot_rows.get(&depot.name).copied();
             for (_, former) in &mut depot.former_labels {
-                *former = of_depots.carried(former, row.filter(|_| of_depots.drops_alike(former, &depot.labels)));
+                *former = of_depots
+                    .carried(former, row.filter(|_| fills_all || of_depots.drops_alike(former, &depot.labels)));
             }
             depot.labels = of_depots.carried(&depot.labels, row);
             for (sensor, set) in depot.sensors.iter().zip(&mut depot.label_sets) {
                 let (old, row) = (*set as usize, sensor_rows.get(&sensor.name).copied());
                 let last = newest.get(&sensor.name).map_or(old, |it| it.1 as usize);
-                let row = row.filter(|_| of_sensors.drops_alike(&self.label_sets[old], &self.label_sets[last]));
+                let row =
+                    row.filter(|_| fills_all || of_sensors.drops_alike(&self.label_sets[old], &self.label_sets[last]));
                 let mut carry = || sets.insert_full(of_sensors.carried(&self.label_sets[old], row)).0 as u32;
                 *set = if row.is_some() { carry() } else { *without_row[old].get_or_insert_with(carry) };
             }

@@ -108,7 +108,7 @@ impl Catalog {
         rows.sensors.iter_mut().for_each(|row| row.labels.resize(rows.sensor_labels.len(), String::new()));
         let implied = relabelled.into_iter().flat_map(|depot| self.sensor_rows(depot, &rows.sensor_labels));
         rows.sensors.extend(implied.filter(|row| !sensors.contains(&row.name) && !retired_sensors.contains(&row.name)));
-        let mappings = mappings.map(|_| rows.mapping_definitions()).transpose()?;
+        let mappings = mappings.map(|_| self.mappings_in(&rows)).transpose()?;
         Ok(FleetEdit { rows, retired_nodes, retired_sensors, mappings, ..FleetEdit::default() })
     }
 
@@ -118,6 +118,7 @@ impl Catalog {
         let dropped = || depot.dropped_labels.iter().flat_map(|(labels, _)| labels);
         columns.iter().zip(&row.labels).any(|(column, text)| match old(column) {
             Some((_, old)) => old != text,
+            None if self.edition == crate::Edition::Release0_4 => false,
             None => dropped().any(|(name, old)| name.eq_ignore_ascii_case(column) && old != text),
         })
     }

@@ -330,7 +330,7 @@ impl<'a> Merge<'a> {
     fn mappings(&mut self) -> Result<(), Problems> {
         let new = match self.edit {
             Some(edit) => edit.mappings.as_ref().unwrap_or(&self.catalog.mappings).clone(),
-            None => self.fleet.mapping_definitions()?,
+            None => self.catalog.mappings_in(self.fleet)?,
         };
         let old = std::mem::replace(&mut self.catalog.mappings, new);
         let new = &self.catalog.mappings;

@@ -10,8 +10,8 @@ use crate::condition::Condition;
 use crate::expression::Expression;
 use crate::formula::{Op, Operator};
 use crate::{
-    Catalog, Every, ExcursionRule, Millis, Predicate, Problems, Query, QueryId, QueryText, RuleId, RuleText, Time,
-    Version, Within,
+    Catalog, Edition, Every, ExcursionRule, Millis, Predicate, Problems, Query, QueryId, QueryText, RuleId, RuleText,
+    Time, Version, Within,
 };
 
 /// How much of two conditions, in characters of their printed forms, is looked at before they are taken to differ.
@@ -21,7 +21,7 @@ impl Catalog {
     /// Gives a query new words and a new alarm, if it would ask the same. Otherwise it changes nothing.
     pub fn reword_query(&mut self, name: &str, text: &QueryText) -> Option<QueryId> {
         let parts = Query::compile(name, text, &self.schema).ok()?;
-        let (id, old) = self.asked_already(text, &parts)?;
+        let (id, old) = self.asked_already(text, &parts, self.edition)?;
         self.version += Version::from(old.text() != parts[0].text());
         for ((_, old), new) in self.queries.range_mut(id..).zip(parts) {
             (old.source, old.alarm, old.compound) = (new.source, new.alarm, new.compound);
@@ -29,19 +29,31 @@ impl Catalog {
         Some(id)
     }
 
+    /// Whether editions differ on whether this would be a rewording.
+    pub fn query_rests_on_edition(&self, name: &str, text: &QueryText) -> bool {
+        let parts = self.query(name).and_then(|_| Query::compile(name, text, &self.schema).ok());
+        parts.is_some_and(|parts| editions_differ(|edition| self.asked_already(text, &parts, edition).is_some()))
+    }
+
+    /// The same for a rule.
+    pub fn rule_rests_on_edition(&self, name: &str, text: &RuleText) -> bool {
+        let both = self.rules.named(name).zip(ExcursionRule::compile(name, text, &self.schema).ok());
+        both.is_some_and(|((_, old), new)| editions_differ(|edition| old.means_the_same(&new, edition)))
+    }
+
     /// The query of that name, if it has all that these parts would.
-    fn asked_already(&self, text: &QueryText, parts: &[Query]) -> Option<(QueryId, &Query)> {
+    fn asked_already(&self, text: &QueryText, parts: &[Query], edition: Edition) -> Option<(QueryId, &Query)> {
         let (id, old) = self.query(&parts[0].name)?;
         let reaches_as_far =
             text.start().ok()?.is_none_or(|from| old.since <= Some(from)) || old.text().from == text.from;
-        let is_alike = self.queries.range(id..).zip(parts).all(|((_, old), new)| old.means_the_same(new));
+        let is_alike = self.queries.range(id..).zip(parts).all(|((_, old), new)| old.means_the_same(new, edition));
         (is_alike && reaches_as_far).then_some((id, old))
     }
 
     /// About how many past windows would have to be filled in, if this were put `now`.
     pub fn past_windows(&self, name: &str, text: &QueryText, now: Time) -> Result<i64, Problems> {
         let mut parts = Query::compile(name, text, &self.schema).map_err(|flaw| flaw.problems(name))?;
-        if self.asked_already(text, &parts).is_none() {
+        if self.asked_already(text, &parts, self.edition).is_none() {
             let from = text.start().ok().flatten().map(|from| from.min(now));
             crate::past::begin(&mut parts, from, now, 0).map_err(|flaw| flaw.problems(name))?;
         }
@@ -51,13 +63,13 @@ impl Catalog {
     /// Its windows and its `over`, if this would be a new sliding query.
     pub fn new_sliding_row(&self, name: &str, text: &QueryText) -> Option<(Every, Millis)> {
         let parts = Query::compile(name, text, &self.schema).ok()?;
-        parts[0].rule.every.zip(parts[0].over).filter(|_| self.asked_already(text, &parts).is_none())
+        parts[0].rule.every.zip(parts[0].over).filter(|_| self.asked_already(text, &parts, self.edition).is_none())
     }
 
     /// Gives a rule new words, a new unit and a new severity, if it would find the same. Otherwise it changes nothing.
     pub fn reword_rule(&mut self, name: &str, text: &RuleText) -> Option<RuleId> {
         let (new, (id, old)) = (ExcursionRule::compile(name, text, &self.schema).ok()?, self.rules.named(name)?);
-        if old.terms.held_for != new.terms.held_for || !old.has_the_runs_of(&new) {
+        if !old.means_the_same(&new, self.edition) {
             return None;
         }
         self.version += Version::from(old.text != new.text);
@@ -69,6 +81,15 @@ impl Catalog {
 impl ExcursionRule {
     /// Whether they find the same runs and explain them alike, so that at most their `for` differs.
     pub fn has_the_runs_of(&self, other: &ExcursionRule) -> bool {
+        self.finds_alike(other, Edition::Present)
+    }
+
+    fn means_the_same(&self, other: &ExcursionRule, edition: Edition) -> bool {
+        self.terms.held_for == other.terms.held_for && self.finds_alike(other, edition)
+    }
+
+    fn finds_alike(&self, other: &ExcursionRule, edition: Edition) -> bool {
+        let agree = |old, new| agree(old, new, edition);
         let explains_alike = match (&self.unless, &other.unless) {
             (Some(old), Some(new)) => {
                 (old.same, old.grace, old.at_most) == (new.same, new.grace, new.at_most)
@@ -81,7 +102,8 @@ impl ExcursionRule {
 }
 
 impl Query {
-    fn means_the_same(&self, other: &Query) -> bool {
+    fn means_the_same(&self, other: &Query, edition: Edition) -> bool {
+        let agree = |old, new| agree(old, new, edition);
         // Different bounds can round to one allowance. A percentile's and a sliding row's are not in it at all.
         let bounds = |query: &Query| {
             let aliases = query.compound.iter().flat_map(|it| &it.figures).map(|(alias, _)| alias.as_str());
@@ -99,7 +121,10 @@ impl Query {
             (it.rule, it.allowance, it.held_for, it.over, it.ranking, bounds(it), figures(it), distinct(it))
         };
         let columns = |it: &Query| BTreeSet::from_iter(it.group_by.clone());
-        let alike = |old, new| compute_alike(&normal_expression(old), &normal_expression(new));
+        let alike = |old: &Expression, new: &Expression| match edition {
+            Edition::Release0_4 => old == new,
+            Edition::Present => compute_alike(&normal_expression(old), &normal_expression(new)),
+        };
         let same_aggregate = match (&self.aggregate, &other.aggregate) {
             (Aggregate::Share { holds, fails }, Aggregate::Share { holds: new_holds, fails: new_fails }) => {
                 agree(holds, new_holds) && agree(fails, new_fails)
@@ -114,10 +139,14 @@ impl Query {
     }
 }
 
+fn editions_differ(verdict: impl Fn(Edition) -> bool) -> bool {
+    verdict(Edition::Release0_4) != verdict(Edition::Present)
+}
+
 /// Whether they give the same number for every reading. Each must be a [`normal_expression`].
 fn compute_alike(old: &Expression, new: &Expression) -> bool {
     match (old, new) {
-        (Expression::Test(old), Expression::Test(new)) => agree(old, new),
+        (Expression::Test(old), Expression::Test(new)) => agree(old, new, Edition::Present),
         (Expression::Apply(op, old), Expression::Apply(new_op, new)) => {
             op == new_op && old.iter().zip(new).all(|(old, new)| compute_alike(old, new))
         }
@@ -129,7 +158,7 @@ fn compute_alike(old: &Expression, new: &Expression) -> bool {
 fn normal_expression(expression: &Expression) -> Expression {
     let (op, mut operands) = match expression {
         Expression::Apply(op, operands) => (*op, Vec::from_iter(operands.iter().map(normal_expression))),
-        Expression::Test(condition) => return Expression::Test(normal(condition).into()),
+        Expression::Test(condition) => return Expression::Test(normal(condition, Edition::Present).into()),
         Expression::Label(_) | Expression::Limit(_) => return expression.clone(),
     };
     let mirrored = match op {
@@ -145,7 +174,8 @@ fn normal_expression(expression: &Expression) -> Expression {
 }
 
 /// Whether they hold for the same readings, whatever the labels are. It splits them into cases until both read alike.
-fn agree(old: &Condition, new: &Condition) -> bool {
+fn agree(old: &Condition, new: &Condition, edition: Edition) -> bool {
+    let normal = |condition: &Condition| normal(condition, edition);
     let (old, new) = (normal(old), normal(new));
     // The old one is what is kept, and it must need no column that the new words do not name.
     if old.labels() != new.labels() {
@@ -176,7 +206,9 @@ fn agree(old: &Condition, new: &Condition) -> bool {
             }
         } else {
             let twins = Vec::from_iter(leaves.iter().copied().filter(|&leaf| match (first, leaf) {
-                (Condition::Computed(a), Condition::Computed(b)) => a == b || compute_alike(a, b),
+                (Condition::Computed(a), Condition::Computed(b)) if edition == Edition::Present => {
+                    a == b || compute_alike(a, b)
+                }
                 _ => leaf == first,
             }));
             [false, true].into_iter().for_each(|holds| add(&|leaf| twins.contains(&leaf).then_some(holds)));
@@ -207,14 +239,14 @@ fn decided(condition: &Condition, outcome: &dyn Fn(&Condition) -> Option<bool>) 
 }
 
 /// The same condition without needless brackets, repeats or constants, and with its parts in a fixed order.
-fn normal(condition: &Condition) -> Condition {
+fn normal(condition: &Condition, edition: Edition) -> Condition {
     let (parts, all) = match condition {
         Condition::All(parts) => (parts, true),
         Condition::Any(parts) => (parts, false),
-        Condition::Computed(it) => return Condition::Computed(normal_expression(it)),
+        Condition::Computed(it) if edition == Edition::Present => return Condition::Computed(normal_expression(it)),
         leaf => return leaf.clone(),
     };
-    let mut unread: Vec<_> = parts.iter().map(normal).collect();
+    let mut unread: Vec<_> = parts.iter().map(|part| normal(part, edition)).collect();
     let (mut numbers, mut rest) = (Predicate::constant(all), Vec::new());
     while let Some(part) = unread.pop() {
         match part {

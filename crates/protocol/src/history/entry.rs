@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    Catalog, Coverage, DepotId, FleetDiff, FleetEdit, HubId, Millis, Problems, QueryText, RuleId, RuleText, SensorNo,
-    Time, Version,
+    Catalog, Coverage, DepotId, Edition, FleetDiff, FleetEdit, HubId, Millis, Problems, QueryText, RuleId, RuleText,
+    SensorNo, Time, Version,
 };
 
 use crate::maintenance::Maintenance;
@@ -25,6 +25,9 @@ pub struct Entry {
     /// The restore id of the roots that made it.
     pub branch: u64,
     pub act: Act,
+    /// Release 0.4.0 would have made something else of it. Every other entry is made by that release's rules. [`Entry::to_bytes`] stores this.
+    #[serde(skip)]
+    pub rests_on_edition: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -197,6 +200,16 @@ impl Act {
         )
     }
 
+    /// Whether release 0.4.0 might make something else of it, if it were made now.
+    pub fn rests_on_edition(&self, catalog: &Catalog) -> bool {
+        match self {
+            Act::Fleet(edit) => edit.rests_on_edition(),
+            Act::PutQuery { name, text, .. } => catalog.query_rests_on_edition(name, text),
+            Act::PutRule { name, text, .. } => catalog.rule_rests_on_edition(name, text),
+            _ => false,
+        }
+    }
+
     /// Whether one history cannot have both, if each was made in ignorance of the other.
     pub fn conflicts_with(&self, other: &Act) -> bool {
         match (self, other) {
@@ -243,6 +256,13 @@ impl Entry {
 
     /// Makes its change of fleet, query or rule, if it has one. Returns what it did to the fleet.
     pub fn apply_to(&self, catalog: &mut Catalog) -> Result<Option<FleetDiff>, Problems> {
+        let usual = catalog.set_edition(if self.rests_on_edition { Edition::Present } else { Edition::Release0_4 });
+        let made = self.make(catalog);
+        catalog.set_edition(usual);
+        made
+    }
+
+    fn make(&self, catalog: &mut Catalog) -> Result<Option<FleetDiff>, Problems> {
         let (version, mut diff) = (catalog.version, None);
         if let Act::PutQuery { covered, .. } | Act::PutRule { covered, .. } = &self.act {
             covered.iter().for_each(|it| catalog.note_coverage(it.depot, it.fleet, it.newest));

@@ -41,7 +41,11 @@ impl State {
     /// Does not wait for hubs. After a restore that is safe only for a revocation, or a token whose name is new.
     pub fn change_at_once(&mut self, who: String, time: Time, change: Change) -> Outcome {
         let (before, access) = (self.catalog.clone(), self.access.counts());
-        let made = self.decide(change, time).and_then(|(act, diff)| {
+        let edition = self.edition();
+        let usual = self.catalog.set_edition(edition);
+        let decided = self.decide(change, time);
+        self.catalog.set_edition(usual);
+        let made = decided.and_then(|(act, diff)| {
             let entry = self.entry(who, time, act);
             let diff =
                 if diff.is_some() { diff } else { entry.apply_to(&mut self.catalog).map_err(Outcome::Refused)? };

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::history::{Act, Block, Entry, Hash, Head, History, head_of};
-use tiertrack_query::{DepotId, Time};
+use tiertrack_query::{DepotId, Edition, Time};
 
 use super::State;
 use super::forks::Forks;
@@ -30,9 +30,15 @@ impl State {
         head_of(self.history().whole())
     }
 
-    /// An entry for a change that these roots are making now.
+    /// An entry for a change that these roots are making now. Call before a query or a rule is put.
     pub(super) fn entry(&self, who: String, time: Time, act: Act) -> Entry {
-        Entry { version: self.catalog.version, time, who, branch: self.restore_id, act }
+        let rests_on_edition = !self.is_as_release_0_4 && act.rests_on_edition(&self.catalog);
+        Entry { version: self.catalog.version, time, who, branch: self.restore_id, act, rests_on_edition }
+    }
+
+    /// That of the command which is being applied.
+    pub(super) fn edition(&self) -> Edition {
+        if self.is_as_release_0_4 { Edition::Release0_4 } else { Edition::Present }
     }
 
     /// Call once its change has been made.

@@ -150,6 +150,7 @@ mod tests {
                 who: "ann".into(),
                 branch: 0,
                 act: Act::RevokeCertificate { serial },
+                rests_on_edition: false,
             });
         }
         for (at, block) in (0..).zip(plain.blocks()) {
