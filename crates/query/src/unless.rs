@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::condition::{Condition, Label};
 use crate::query::duration;
 use crate::sql::{self, Schema};
-use crate::{Catalog, DepotId, LONGEST_FOR, Millis, Monitor, Predicate, RuleId, SensorNo};
+use crate::{Catalog, DepotId, LONGEST_FOR, Millis, Monitor, Predicate, RuleId, SensorNo, Stage};
 
 const DEFAULT_AT_MOST: Millis = 3_600_000;
 
@@ -61,6 +61,14 @@ impl Unless {
     }
 }
 
+impl Stage {
+    /// What is left of this news of a spell, for an excursion that was listed while its sensor was in another unit. If its start
+    /// `has_moved`, it may have taken in one that this unit explained, so the news can still shorten that.
+    pub fn for_another_unit(self, has_moved: bool) -> Option<Stage> {
+        self.for_earlier_versions().filter(|_| has_moved)
+    }
+}
+
 impl UnlessClause {
     pub fn compile(text: &UnlessText, schema: &Schema) -> Result<UnlessClause, String> {
         let length = |key: &str, given: &Option<String>, default: Millis, least: Millis| match given {
@@ -103,6 +111,13 @@ impl Catalog {
             }
         }
         causes
+    }
+
+    /// Whether a rule's `unless` has two numbers in one unit. A relabel can take a sensor to another, and leave its runs whole.
+    pub fn are_of_one_unit(&self, rule: RuleId, id: DepotId, [a, b]: [SensorNo; 2]) -> bool {
+        let text = |no: SensorNo, same| self.label(&self.depots[id as usize], no.into(), same);
+        let clause = self.rules.get(rule).and_then(|it| it.unless.as_ref());
+        a == b || clause.is_none_or(|it| text(a, it.same) == text(b, it.same))
     }
 
     /// For the rule that these are all the `monitors` of.

@@ -189,7 +189,15 @@ impl Record {
         };
         let (start, end) = match stage {
             Stage::Explained { from, to, .. } | Stage::ExplainedAtMost { from, to, .. } => {
-                let own = self.overlapping(depot, (sensor, rule, from), to + 1).into_iter().map(|key| (key, stage));
+                let mut units = depot.numbering.layout.site.unless.iter();
+                let unit = units.find(|it| it.rule == rule && it.sensors.contains(&sensor));
+                let own =
+                    self.overlapping(depot, (sensor, rule, from), to + 1).into_iter().filter_map(|key| {
+                        match unit.is_none_or(|it| it.sensors.contains(&key.0)) {
+                            true => Some((key, stage)),
+                            false => Some((key, stage.for_another_unit(self.0[&key].extent.start != key.2)?)),
+                        }
+                    });
                 let earlier = self
                     .under_ended_versions(depot, &event)
                     .into_iter()

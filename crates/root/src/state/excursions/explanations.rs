@@ -23,6 +23,7 @@ impl State {
         let earlier = Vec::from_iter(
             self.ended_versions(rule, report).filter_map(|it| Some((it, stage.for_earlier_versions()?))),
         );
+        let is_of_unit = |no| self.is_as_release_0_4 || self.catalog.are_of_one_unit(rule, depot, [sensor, no]);
         let record = &mut *self.excursions;
         let widened = numbers.iter().flat_map(|&sensor| record.widened_to(ExcursionId { sensor, ..id }));
         let widened = Vec::from_iter(widened.filter(|(id, it)| alike.contains(&id.rule) && !it.is_cut).map(|it| it.0));
@@ -34,11 +35,20 @@ impl State {
         });
         for (id, stage) in Vec::from_iter(listed.chain(widened.into_iter().map(|id| (id, stage)))) {
             if let Some(mut extent) = record.get(id).map(|it| it.extent(id)).filter(|it| from <= it.start) {
-                extent.explain(stage);
+                // An earlier version may have had other units.
+                let stage = if is_of_unit(id.sensor) {
+                    Some(stage)
+                } else {
+                    stage.for_another_unit(extent.start != id.start || id.rule != rule)
+                };
+                stage.into_iter().for_each(|stage| extent.explain(stage));
                 record.reshape(id, extent);
             }
         }
         for &sensor in numbers {
+            let Some(stage) = (if is_of_unit(sensor) { Some(stage) } else { stage.for_another_unit(true) }) else {
+                continue;
+            };
             let is_own = |it: &&mut EndedRepeat| (it.0.sensor, it.0.rule) == (sensor, rule);
             let ended = ended.iter_mut().filter(is_own).map(|it| &mut it.1);
             ended.chain(record.repeats.get_mut(&(depot, sensor, rule))).for_each(|it| it.explain(stage));

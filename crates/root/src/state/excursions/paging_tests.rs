@@ -587,3 +587,29 @@ fn a_window_that_a_page_rests_on_makes_no_room_for_another() {
     let starts = state.excursions.maintenance().iter().map(|it| it.from);
     assert!(starts.eq([30].into_iter().chain(1000..2000).map(at)), "the other has gone, and the last is refused");
 }
+
+/// The fridge was a spare, under number 0, and now has vaccines, under 1. A depot tells each number of its own unit's spells.
+#[test]
+fn only_the_unit_that_a_probe_was_in_when_it_warmed_explains_that() {
+    for (own, other) in [(0, 1), (1, 0)] {
+        let (mut state, start) = (founded(), at(40));
+        let unless = UnlessText { when: "value = 1".into(), same: "kind".into(), grace: None, at_most: None };
+        let text = RuleText { unless: Some(unless), ..state.catalog.rules.get(0).unwrap().text.clone() };
+        change(&mut state, 1, Change::PutRule { name: "r".into(), text });
+        let confirm = |state: &mut State| {
+            let confirmed = ExcursionEvent { rule: 1, sensor: own, ..event(45, Stage::Confirmed(start)) };
+            report(state, 0, 45, &[confirmed]);
+        };
+        report(&mut state, 0, 10, &[]);
+        (own == 0).then(|| confirm(&mut state));
+        change(&mut state, if own == 0 { 46 } else { 20 }, Change::ApplyFleet(fleet("vaccines").into()));
+        (own == 1).then(|| confirm(&mut state));
+        let pages =
+            [(other, 900), (own, 900), (other, 0), (own, 0)].into_iter().zip(50..).map(|((sensor, until), second)| {
+                let spell = Stage::Explained { from: at(30), to: at(48), until: at(until) };
+                report(&mut state, 0, second, &[ExcursionEvent { rule: 1, sensor, ..event(second, spell) }]);
+                state.pages().owed(at(second)).count()
+            });
+        assert_eq!(Vec::from_iter(pages), [1, 0, 0, 1], "under number {own}");
+    }
+}
