@@ -38,7 +38,7 @@ pub use self::links::encode_queue::Job;
 pub use self::links::sessions::Sessions;
 pub use self::read::answers::{Lifetime, Position};
 pub use self::read::scope::{Excursions, Scope};
-pub use self::read::snapshot::{ReadSnapshot, Reader, Selection, SelectionError};
+pub use self::read::snapshot::{MOST_ROWS, ReadSnapshot, Reader, Selection, SelectionError};
 pub use self::read::sources::Sources;
 pub use self::solo::Solo;
 pub use self::state::access::TokenEntry;

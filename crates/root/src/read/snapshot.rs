@@ -23,7 +23,7 @@ use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::{COVERAGE_SKEW, TICK};
 
 /// About 300 MB of JSON.
-const MOST_ROWS: usize = 2_000_000;
+pub const MOST_ROWS: usize = 2_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Selection {

@@ -5,7 +5,8 @@ use std::collections::{BTreeSet, HashSet};
 use tiertrack_protocol::retention::kept_for;
 use tiertrack_query::{Every, Millis, QueryId, Rule, Time};
 use tiertrack_root::{
-    AlarmRecord, Breach, ReadSnapshot, Selection, SelectionError, State, Subject, Trouble, Verdicts, WindowRun,
+    AlarmRecord, Breach, MOST_ROWS, ReadSnapshot, Selection, SelectionError, State, Subject, Trouble, Verdicts,
+    WindowRun,
 };
 
 use super::judge::Judge;
@@ -61,7 +62,7 @@ pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError>
     let oldest =
         sources.sources.iter().filter(|it| !it.stale).filter_map(|it| it.covered_to).fold(sources.time, Time::min);
     let mut queries = Vec::from_iter(queries.into_iter().map(|query| Current::of(query, oldest, sources.time)));
-    queries.sort_by_key(|it| it.from);
+    queries.sort_by_key(|it| (it.from, it.to));
     let mut breaches = read_current(root, &record, &queries, &mut signs)?;
 
     let mut verdicts = judge.weigh(&record, signs);
@@ -89,21 +90,39 @@ struct Current {
     rows: usize,
     /// The newest window that quiet depots have finished, if that is older than those that are shown.
     from: Option<Time>,
+    /// Set if there is no room for another window, which could begin before the rows are read.
+    to: Option<Time>,
 }
 
 impl Current {
-    /// `oldest` is the least coverage among the depots that are not stale.
+    /// `oldest` is the least coverage among the depots that are not stale. Windows for which a snapshot has no room are left to
+    /// the backlog, which raises their alarms. Until a group's depots have finished a newer one, its alarm cannot clear.
     fn of((query, groups, every): (QueryId, usize, Option<Every>), oldest: Time, time: Time) -> Current {
-        let from = every.filter(|it| oldest < it.shift(time, -1)).map(|it| it.shift(oldest, -1));
+        let room = (MOST_ROWS / groups.max(1)).max(WINDOWS_SHOWN);
+        let from = every.filter(|it| oldest < it.shift(time, -1)).map(|it| {
+            let wanted = it.shift(oldest, -1);
+            if it.starts(wanted, time).nth(room).is_some() { it.shift(time, 1 - room as i64) } else { wanted }
+        });
         let windows = every.zip(from).map_or(WINDOWS_SHOWN, |(every, from)| every.starts(from, time).count());
-        Current { query, rows: groups * windows, from }
+        Current { query, rows: groups * windows, from, to: from.and((windows >= room).then_some(time)) }
+    }
+
+    /// Those that are read together: one, or as many with the same windows as fit a page.
+    fn pages(queries: &[Current]) -> impl Iterator<Item = &[Current]> {
+        let mut rows = 0;
+        queries.chunk_by(move |last, next| {
+            rows += last.rows;
+            let fits = rows + next.rows <= PAGE_ROWS && (last.from, last.to) == (next.from, next.to);
+            rows *= usize::from(fits);
+            fits
+        })
     }
 }
 
 fn read_current(
     root: &Root,
     record: &AlarmRecord,
-    mut queries: &[Current],
+    queries: &[Current],
     signs: &mut Signs,
 ) -> Result<Vec<Breach>, SelectionError> {
     let standing = record.latest.iter().filter(|(_, episode)| episode.awaits_proof());
@@ -114,16 +133,9 @@ fn read_current(
         })
         .collect();
     let mut breaches = Vec::new();
-    while let Some(&Current { from, .. }) = queries.first() {
-        let (mut ids, mut rows) = (Vec::new(), 0);
-        while let Some(next) = queries.split_off_first() {
-            ids.push(next.query);
-            rows += next.rows;
-            if rows >= PAGE_ROWS || queries.first().is_some_and(|it| it.from != from) {
-                break;
-            }
-        }
-        root.group.read(|state| look(root, &state.0, &ids, Selection { from, ..Selection::default() }))?.for_each(
+    for page in Current::pages(queries) {
+        let (ids, from, to) = (Vec::from_iter(page.iter().map(|it| it.query)), page[0].from, page[0].to);
+        root.group.read(|state| look(root, &state.0, &ids, Selection { from, to, ..Selection::default() }))?.for_each(
             |table| {
                 breaches.extend(table.read_current(record, unread.remove(table.answer.query.as_str()), signs));
             },
@@ -202,6 +214,33 @@ impl Page {
                 let without_readings = self.snapshot.catalog().value_without_readings(answer.id);
                 read(Table { answer, alarm, rule, may_match_none, without_readings, lifetimes, first_end });
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_page_has_more_rows_than_a_snapshot_however_long_depots_are_quiet() {
+        let (every, time) = (Every::of(10_000), 1_800_000_005_000);
+        let sizes = [3, 5, 200_000, 7, 60_000, 4000, 4000, 4000, 200_000, 0];
+        for quiet_for in [0, 25_000, 85_000, 104_000, 3_600_000] {
+            let of = |(id, groups): (QueryId, usize)| Current::of((id, groups, Some(every)), time - quiet_for, time);
+            let queries = Vec::from_iter((0..).zip(sizes).map(of));
+            for page in Current::pages(&queries) {
+                // They are read once another window has begun.
+                let rows = |it: &Current| {
+                    let windows = it.from.map(|from| every.starts(from, it.to.unwrap_or(time + 10_000)).count());
+                    sizes[it.query as usize] * windows.unwrap_or(WINDOWS_SHOWN)
+                };
+                assert!(page.iter().map(rows).sum::<usize>() <= MOST_ROWS, "quiet for {quiet_for} ms");
+                assert!(page.iter().all(|it| (it.from, it.to) == (page[0].from, page[0].to)));
+            }
+            assert_eq!(Current::pages(&queries).flatten().count(), sizes.len());
+            let finished = every.shift(time - quiet_for, -1);
+            assert!(queries[0].from.unwrap_or(every.shift(time, -2)) <= finished, "a small query lost windows");
         }
     }
 }
