@@ -64,6 +64,10 @@ impl Table {
                 problems.push(at(&table.path, line, "this row is above the header; move it below, or delete it"));
             } else if header.is_repeated_by(&record) {
                 // Two files have been joined.
+            } else if !rows.is_empty() && header.is_rivalled_by(&record, fixed) {
+                let problem = "this row is a second header, and differs from the first; give the rows below it the first one's columns, \
+                               in that order, and delete it";
+                problems.push(at(&table.path, line, problem));
             } else if let Some(problem) = header.flaw_of(&record, records.last_as_written()) {
                 problems.push(at(&table.path, line, problem));
             } else {
@@ -90,8 +94,15 @@ impl Header {
     }
 
     fn is_repeated_by(&self, record: &StringRecord) -> bool {
-        let is_same = |(name, field)| trimmed(name).eq_ignore_ascii_case(trimmed(field));
-        record.len() == self.names.len() && self.names.iter().zip(record).all(is_same)
+        record.len() == self.names.len() && self.names.iter().zip(record).all(|(name, field)| is_same(name, field))
+    }
+
+    /// A depot may be called `depot` and have a sensor of the kind `sensor`, so it takes more than those two names.
+    fn is_rivalled_by(&self, record: &StringRecord, fixed: [&str; 2]) -> bool {
+        let has = |name: &str| record.iter().any(|field| is_same(name, field));
+        let is_named_so = |name: &str| record.get(self.fixed[0]).is_some_and(|field| is_same(name, field));
+        fixed.into_iter().all(has)
+            && (fixed.into_iter().any(is_named_so) || self.others.iter().any(|&place| has(&self.names[place])))
     }
 
     /// The reader takes the next field's opening quote for a missing closing one, and the text after it for more of the same field.
@@ -129,6 +140,10 @@ impl Header {
             )),
         }
     }
+}
+
+fn is_same(name: &str, field: &str) -> bool {
+    trimmed(name).eq_ignore_ascii_case(trimmed(field))
 }
 
 fn no_header(text: &str, [first, second]: [&str; 2]) -> String {

@@ -109,6 +109,22 @@ fn what_cannot_be_read_for_certain_is_refused_with_its_line_and_cause() {
 }
 
 #[test]
+fn a_joined_file_whose_header_differs_is_refused() {
+    for more in [
+        "depot,hub,country,region\nyork,north,uk,yorkshire",
+        "Hub,Depot,region,country\nnorth,york,yorkshire,uk",
+        "region,country,depot,hub\nyorkshire,uk,york,north",
+        "depot,hub,region,owner\nyork,north,yorkshire,acme",
+    ] {
+        let first = "depot,hub,region,country\nleeds,north,yorkshire,uk\nköln,süd,rhein,de";
+        let problems = read("depots.csv", format!("{first}\n{more}\n")).unwrap_err();
+        assert!(problems[0].starts_with("depots.csv:4: this row is a second header"), "{problems:?}");
+    }
+    // One such name makes no header.
+    assert!(read("depots.csv", format!("{DEPOTS}york,hub,yorkshire\n")).is_ok());
+}
+
+#[test]
 fn a_label_that_a_rule_nearly_matches_is_named_with_its_line() {
     for (kind, how) in [("Temperature", "capitals"), ("temperature.", "a full stop")] {
         let (_, warnings) =
