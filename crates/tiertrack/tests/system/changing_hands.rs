@@ -285,3 +285,18 @@ fn the_archive_keeps_a_reading_under_old_labels_from_the_next_owner() {
     assert_eq!(greatest(warehouse.network.api("r1")), 7.125);
     assert_eq!(greatest(warehouse.client("r1", 1)), 4.375, "bolt sees a reading of acme's");
 }
+
+#[test]
+#[should_panic(expected = "it is shown the former owner's")]
+fn known_issue_a_token_sees_the_former_owners_last_value_through_previous() {
+    let warehouse = Warehouse::open(&[0, 0, 1, 2]);
+    let query = json!({"sql": "SELECT customer, max(previous) FROM latest GROUP BY customer", "within": 0});
+    warehouse.network.api("r1").put("/api/v1/queries/before", &query).unwrap();
+    let time = now();
+    warehouse.send(0, &[(time - 2000, 7.125)]);
+    warehouse.hand_over(&[1, 0, 1, 2]);
+    warehouse.await_heard(&[1, 0, 1, 2]);
+    let logged_at = warehouse.send(0, &[(time, 5.375)]);
+    warehouse.network.await_value("before", logged_at);
+    assert!(!owners_in(&warehouse.get("r1", 1, "answers")).contains(&0), "it is shown the former owner's");
+}

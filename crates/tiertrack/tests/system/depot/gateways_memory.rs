@@ -315,6 +315,44 @@ fn known_issue_a_frame_counts_twice_if_the_disk_is_lost_between_its_hearings() {
     assert_eq!(hearings_that_count_across_a_lost_disk(&[0], 2), 1, "both count");
 }
 
+#[test]
+#[should_panic(expected = "both are taken")]
+fn known_issue_two_lorawan_devices_of_one_name_are_one_sensor() {
+    let write = |folder: &Path| {
+        write_fleet(folder);
+        fs::write(folder.join("sensors.csv"), format!("{SENSORS}fridge/t,d1,temperature\n")).unwrap();
+        fs::write(folder.join("mappings.toml"), "lora = { preset = 'chirpstack' }").unwrap();
+    };
+    let (network, start) = (Network::start_with(write, &["--no-sensors"]), now() - 60_000);
+    let accepted = [("01", 12), ("02", 4)].map(|(eui, value)| {
+        let mut message = uplink(1, start + value, value);
+        message["deviceInfo"] = json!({"deviceName": "fridge", "devEui": eui});
+        hook(&network, "lora", message)["accepted"] == 1
+    });
+    assert!(accepted[0]);
+    assert!(!accepted[1], "both are taken");
+}
+
+/// Both depots are sent both hearings, as by a broker that they share.
+#[test]
+#[should_panic(expected = "it counts at both")]
+fn known_issue_a_frame_counts_twice_if_its_sensor_moves_between_its_hearings() {
+    let network = start();
+    let hear = |time| {
+        let message = uplink(7, time, 4).to_string();
+        ["d1", "d2"].map(|depot| deliver(&network, depot, "/api/v1/webhooks/any_lora", None, &message))
+    };
+    assert_eq!(hear(now() - 1000), [200; 2]);
+    // The new depot would take what came just before the move.
+    let time = now() + 1000;
+    network.await_source("d2", "is past that", |source| source["covered_to"].as_i64() > Some(time));
+    move_t1_to_d2(&network);
+    assert_eq!(readings_once_settled(&network, "d1"), 1);
+    hear(now());
+    let counts = ["d1", "d2"].map(|depot| readings_once_settled(&network, depot).as_u64().unwrap());
+    assert_eq!(counts.iter().sum::<u64>(), 1, "it counts at both");
+}
+
 /// Moves `t1` to `d2` while neither depot can hear, and waits until that has taken effect.
 fn move_unheard(network: &mut Network) {
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));

@@ -182,3 +182,20 @@ fn a_repeat_that_may_be_a_new_message_is_kept_as_a_dead_letter() {
     let letters = network.api("d1").get("/api/v1/mqtt/unusable").unwrap();
     assert!(logged(&network).len() == 2 && letters.to_string().contains("may be new"), "{letters}");
 }
+
+/// A broker that has crashed starts from its last save. It sends that queue as it did at first, with no mark of a repeat.
+#[test]
+#[should_panic(expected = "the queue counts again")]
+fn known_issue_a_queue_counts_twice_if_its_broker_crashes_after_handing_it_over() {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let listener = stand_in_for_broker(&mut network);
+    for _ in 0..2 {
+        let mut stream = accept_session(&listener, &mut Vec::new());
+        for (pkid, value) in [(1, 0), (2, 1)] {
+            let message = Publish::new("zigbee2mqtt/fridge", QoS::AtLeastOnce, last_seen(T, value));
+            send_packet(&mut stream, Packet::Publish(Publish { pkid, ..message }));
+            await_acknowledgement(&mut stream);
+        }
+    }
+    assert_eq!(logged_values(&network), [0, 1], "the queue counts again");
+}
