@@ -113,3 +113,15 @@ fn home_assistants_entities_are_read_by_their_ids_and_a_change_of_unit_is_not_re
     let shown = succeeded(tiertrack(["mapping", "try", fleet.to_str().unwrap(), "--lines", lines[0]]));
     assert!(shown.contains("fridge  on arrival    3.5  accepted"), "{shown}");
 }
+
+#[test]
+fn a_body_whose_lines_end_in_carriage_returns_is_refused_though_it_starts_with_a_comment() {
+    let network = Network::start_with(write_probes, &["--no-sensors"]);
+    let send = |body: &str| post(&network, &format!("/write?p={}", network.token), &[], body.as_bytes());
+    for start in ["# exported\r", "\r  # exported\r# today\r\r", ""] {
+        let (status, said) = send(&format!("{start}fridge value=4\rcellar value=9\r"));
+        assert!(status == 400 && said.contains("carriage return"), "{start:?}: {status} {said}");
+    }
+    assert_eq!(send("# exported\r# today\r\r\n\r\nfridge value=4\r\n").0, 204);
+    assert_eq!(values(&network), ["fridge=4"]);
+}

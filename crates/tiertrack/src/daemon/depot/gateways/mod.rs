@@ -189,7 +189,7 @@ impl Gateways {
         let request = records.as_deref().map(|records| (records, is_repeat));
         batch.extras.iter().for_each(|name| depot.note_unused_field(now, name));
 
-        let receipt = ingest_all_but(depot, now, &batch, &sorting.refused, request)?;
+        let receipt = ingest_all_but(depot, now, &batch, (&sorting.refused, &overtaken(&batch, vocabulary)), request)?;
         // A request that is refused must leave no trace.
         self.holders.take_back(sorting, &batch, &receipt.rejected);
         Ok(receipt)
@@ -212,12 +212,20 @@ impl Known for InDepot<'_> {
     }
 }
 
-/// Logs a batch as if intake had itself rejected the lines of other series.
+/// The values that may be changes, of sensors that have come here since the batch was read. Earlier ones under the same time
+/// may have been kept, and have yet to be logged. So these are turned away, to be kept behind those.
+fn overtaken(batch: &Batch, vocabulary: &Vocabulary) -> Refused {
+    let has_come = |name| batch.read_with.as_ref().is_some_and(|it| !it.is_sensor(name)) && vocabulary.is_sensor(name);
+    let all = batch.movable().filter(|(index, it)| !batch.is_undated(*index) && has_come(it.sensor));
+    all.map(|(index, _)| (index, "this sensor has only just come back, so its reading is kept".to_owned())).collect()
+}
+
+/// Logs a batch as if intake had itself rejected the lines of other series, and what has been overtaken.
 fn ingest_all_but(
     depot: &mut Depot<DiskLog>,
     now: Now,
     batch: &Batch,
-    refused: &Refused,
+    (refused, overtaken): (&Refused, &Refused),
     request: Option<(&[KeyedRequest], bool)>,
 ) -> Result<Receipt, IntakeError> {
     let origin = batch.brought_by.unwrap_or(Origin::Gateway);
@@ -226,11 +234,12 @@ fn ingest_all_but(
         (None, Some(fleet)) => depot.ingest_kept(now, fleet, items),
         (None, None) => depot.ingest_from(now, origin, items, batch.is_divisible),
     };
-    if refused.is_empty() {
+    if refused.is_empty() && overtaken.is_empty() {
         return ingest(&mut batch.for_intake());
     }
-    let kept = Vec::from_iter((0..batch.iter().len()).filter(|index| !refused.contains_key(index)));
-    let items = batch.for_intake().enumerate().filter(|(index, _)| !refused.contains_key(index));
+    let goes_on = |index: &usize| !refused.contains_key(index) && !overtaken.contains_key(index);
+    let kept = Vec::from_iter((0..batch.iter().len()).filter(goes_on));
+    let items = batch.for_intake().enumerate().filter(|(index, _)| goes_on(index));
     let mut receipt = ingest(&mut items.map(|(_, item)| item))?;
     receipt.rest_from = receipt.rest_from.map(|index| kept[index]);
     receipt.rejected.iter_mut().for_each(|(index, _)| *index = kept[*index]);
@@ -238,6 +247,7 @@ fn ingest_all_but(
         depot.note_rejection(now, Reason::TwoMeasurements, why, reading.sensor);
         receipt.rejected.push((index, why.clone()));
     }
+    receipt.rejected.extend(overtaken.clone());
     receipt.rejected.sort_unstable_by_key(|&(index, _)| index);
     Ok(receipt)
 }

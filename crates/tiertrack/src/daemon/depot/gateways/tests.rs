@@ -221,3 +221,17 @@ fn a_later_claim_that_the_roots_will_not_take_is_told_once() {
     site.holders().hear(1, super::sharing::settled(told, kept)).unwrap();
     assert_eq!(site.holders().untold(1).count(), 0);
 }
+
+#[test]
+fn only_a_value_that_may_be_a_change_is_turned_away_if_its_sensor_has_come_since_it_was_read() {
+    let site = |sensors| Site::with(sensors, "z = { preset = 'zigbee2mqtt', webhook = true }").vocabulary;
+    let (before, after, time) = (site("stays/t"), site("stays/t back/t"), 1_700_000_000_000_i64);
+    let timed = |device| json!({"device": device, "t": 1, "last_seen": time});
+    let body = json!([timed("stays"), timed("back"), timed("away"), {"device": "back", "t": 2}]).to_string();
+    let source = (before.mappings.webhook("z").unwrap(), &Default::default());
+    let mut batch = parse::mapped(source, body.as_bytes(), time, &before, &|name, _| name.ends_with("/t")).unwrap();
+    assert!(batch.iter().len() == 4 && super::overtaken(&batch, &after).is_empty());
+    batch.read_with = Some(before.into());
+    assert_eq!(Vec::from_iter(super::overtaken(&batch, &after).into_keys()), [1]);
+    assert!(super::overtaken(&batch, &site("stays/t")).is_empty());
+}

@@ -16,7 +16,7 @@ use super::former::Former;
 use super::redeliveries::{Name, Redeliveries};
 use super::subscriptions::ALL_TOPICS;
 use super::{DeadLetters, MAX_GROUP, Message, RETRY, Unusable};
-use crate::daemon::depot::parse::{self, BadBody, Batch, Published};
+use crate::daemon::depot::parse::{self, BadBody, Batch, Dating, Published};
 use crate::daemon::depot::strangers::{self, Form, Strangers};
 use crate::daemon::depot::task::Handle;
 use crate::daemon::depot::vocabulary::Vocabulary;
@@ -114,23 +114,34 @@ impl Store {
                 task.note_malformed(trouble.insert(why.to_owned()).clone(), parse::excerpt(&message.topic)).await;
             }
         }
-        let batch = self.date_for_good(batch, &mut kept, &sources, &messages).await?;
+        let mut batch = self.date_for_good(batch, &mut kept, &sources, &messages).await?;
         let all =
             Vec::from_iter(kept.values().flat_map(|it| it.parts[0].strangers.clone()).chain(batch.as_strangers()));
         let moved_at = vocabulary.moved_at.values().max();
         self.has_old_readings |= all.iter().any(|it| Some(&it.time) <= moved_at);
         self.former.note_datings(&all);
         self.vocabulary().await;
+        // A kept copy of what intake has is a duplicate, but that of a changed value would be taken for a change back.
+        let mut awaiting_verdict = Vec::new();
         for ((index, _), it) in batch.readings_from(0).zip(batch.as_strangers()) {
-            if let Some(message) = kept.get_mut(&sources[index]).filter(|_| !vocabulary.is_sensor(&it.sensor)) {
-                message.parts[0].add_rejected(it);
+            match kept.get_mut(&sources[index]).filter(|_| !vocabulary.is_sensor(&it.sensor)) {
+                Some(_) if it.dating == Dating::Repeatable => awaiting_verdict.push((index, it)),
+                Some(message) => message.parts[0].add_rejected(it),
+                None => {}
             }
         }
+        if awaiting_verdict.is_empty() {
+            self.strangers.keep(&task, &vocabulary, std::mem::take(&mut kept).into_values().collect()).await;
+        }
+        batch.read_with = Some(vocabulary.clone());
+        let is_empty = sources.is_empty() && batch.extras.is_empty();
+        let rejected = if is_empty { BTreeMap::new() } else { BTreeMap::from_iter(log(&task, batch).await?) };
+        for (index, it) in awaiting_verdict.into_iter().filter(|it| rejected.contains_key(&it.0)) {
+            kept.entry(sources[index]).and_modify(|message| message.parts[0].add_rejected(it));
+        }
         self.strangers.keep(&task, &vocabulary, kept.into_values().collect()).await;
-        if !sources.is_empty() || !batch.extras.is_empty() {
-            for (index, reason) in log(&task, batch).await? {
-                messages[sources[index]].1.get_or_insert(reason);
-            }
+        for (index, reason) in rejected {
+            messages[sources[index]].1.get_or_insert(reason);
         }
 
         let now = task.log_time();

@@ -44,7 +44,7 @@ pub fn line_protocol(body: &[u8], precision: Precision, now: Time, vocabulary: &
         strangers_bytes: 0,
         parts_bytes: [0; 2],
     };
-    let mut take = |line: &[u8], parsed: Parsed| writer.take(line, parsed);
+    let mut take = |line: &[u8], parsed: Parsed| writer.take(line, blame_carriage_return(line, parsed));
     let body = unmarked(body);
     let mut rest = &*body;
     while !rest.is_empty() {
@@ -82,6 +82,13 @@ fn parse(line: &str) -> Parsed<'_> {
     // Files that were joined keep their byte order marks.
     let mut lines = parse_lines(line.trim_start_matches('\u{feff}').trim_end_matches(['\r', ' ', '\t']));
     lines.next().map(|parsed| parsed.map_err(|_| Flaw::Line))
+}
+
+/// A carriage return ends no line, so a comment would swallow all that follows one.
+fn blame_carriage_return<'a>(line: &[u8], parsed: Parsed<'a>) -> Parsed<'a> {
+    let mut rest = line.split(|&byte| byte == b'\r').skip(1);
+    let is_content = |piece: &[u8]| piece.trim_ascii().first().is_some_and(|&byte| byte != b'#');
+    if !matches!(parsed, Some(Ok(_))) && rest.any(is_content) { Some(Err(Flaw::CarriageReturn)) } else { parsed }
 }
 
 /// InfluxDB takes `.5` and `1.`, but the library wants a digit on each side of the point.

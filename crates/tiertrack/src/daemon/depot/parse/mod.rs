@@ -31,6 +31,7 @@ use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{MAX_NAME, Time, Version};
 
 use super::strangers::{Part, Stranger};
+use super::vocabulary::Vocabulary;
 
 /// A batch remembers the names of this many fields that are not sensors.
 const MOST_EXTRAS: usize = 64;
@@ -56,6 +57,8 @@ pub enum Flaw {
     Range,
     #[error("this is not valid line protocol")]
     Line,
+    #[error("this line has a carriage return inside it; end each line with a line feed")]
+    CarriageReturn,
     #[error(
         "a line with a `sensor` tag needs a field named `value`, or only one field, or a sensor named `SENSOR/FIELD`"
     )]
@@ -144,6 +147,8 @@ pub struct Batch {
     pub may_keep_undated: bool,
     /// Its readings were acknowledged before the depot heard of their sensors. They go to the stays that those had in this version of the fleet.
     pub kept_for: Option<Version>,
+    /// What it was read with, if its sender keeps each reading of a sensor that this lacks and that intake rejects.
+    pub read_with: Option<Arc<Vocabulary>>,
     /// How often something was passed over.
     passed_over: usize,
     /// If it is too wide, the rest is left for its sender to offer again, and is not rejected.

@@ -126,3 +126,23 @@ fn a_queue_that_the_broker_hands_over_slowly_counts_at_the_old_depot() {
     (0..300).for_each(|_| serve_until_acknowledged(&mut stream));
     assert_eq!(counted(&network), [300, 0]);
 }
+
+/// `d1` has heard that the fridge has left, and not that it is back. It holds these as pending, since they are from before it left.
+#[test]
+fn changed_values_that_are_pending_count_once_when_their_sensor_returns() {
+    let (mut network, mut broker) = share_a_broker();
+    let time = now() - 60_000;
+    move_the_fridge(&network, "d1");
+    let moved = network.await_source("d1", "has the fleet", |it| it["fleet"].as_u64() > Some(0))["fleet"].as_u64();
+    let (command, _uplink) = strand(&mut network, "d1");
+    await_subscription(&network);
+    place_the_fridge(&network, Some("d1"));
+    (1..=3).for_each(|value| broker.publish("zigbee2mqtt/fridge", json!({"temperature": value, "last_seen": time})));
+    for depot in ["d1", "d2"] {
+        until("it has dealt with them", || network.metrics(depot).contains("mqtt_messages_total 3\n"));
+    }
+    bring_back(&mut network, "d1", command);
+    let fleet = network.await_source("d2", "has it back", |it| it["fleet"].as_u64() > moved)["fleet"].as_u64();
+    await_fleet(&network, "d1", fleet.unwrap());
+    assert_eq!(counted(&network).iter().sum::<u64>(), 3);
+}
