@@ -11,6 +11,6 @@
 Reading the code showed the same leak in the list of rejected readings, where a spell that spans the handover had both owners' values. Those are withheld too.
 `excursions`, its export and both pages get their notes from the API, which narrows them. Alerts go to the control room's Alertmanager, and are not narrowed.
 
-**Cost.** For a sensor that has ever had other labels than the report's, notes are also withheld from an excursion that reaches beyond its section, as at the end of a month. A report on the sensor has them.
+**Cost.** For a sensor that has ever had other labels than the report's, notes were also withheld from an excursion that reaches beyond its section, as at the end of a month. [That is mended](report-withheld-a-customers-own-note.md).
 
 **Tests.** `a_report_quotes_no_note_that_may_be_another_customers` and `a_report_has_no_rejected_value_that_may_be_another_customers`.

@@ -64,6 +64,69 @@ fn a_report_quotes_no_note_that_may_be_another_customers() {
     }
 }
 
+/// Whether a customer's report on these hours quotes the note. The root has the sensor as its `owner`'s now.
+fn quotes(past: &Past, customer: &str, hours: Range<i64>, excursion: Value, owner: &str) -> bool {
+    let sensors = Json(json!({"sensors": [{"labels": {"customer": owner}}]}));
+    let root = root_with(&[excursion], json!({})).route("/api/v1/sensors", get(sensors));
+    let (label, period) = (format!("customer={customer}"), hour(hours.start)..hour(hours.end));
+    let [section] = report_from(root, past, ["--label", &label], &period).try_into().unwrap();
+    assert_has(&section, &["Excursions: 1"]);
+    assert_eq!(section.contains("annika"), section.contains("Stock"));
+    section.contains("Stock")
+}
+
+fn open_since(start: i64) -> Value {
+    let mut open = excursion(start..start);
+    open["end"] = Value::Null;
+    open
+}
+
+#[test]
+fn a_report_quotes_a_customers_own_note_on_an_excursion_that_reaches_beyond_its_period() {
+    let mut past = handed_over(BULK);
+    past.archive_to(hour(8));
+    assert!(quotes(&past, "bulk", 0..7, open_since(5), "bulk"));
+    assert!(quotes(&past, "bulk", 0..6, excursion(5..7), "bulk"));
+    assert!(quotes(&past, "bulk", 6..8, excursion(4..7), "bulk"));
+    assert!(quotes(&past, "acme", 0..2, excursion(1..3), "bulk"));
+}
+
+#[test]
+fn a_report_quotes_no_note_of_an_excursion_that_may_be_anothers_beyond_its_period() {
+    let mut past = handed_over(BULK);
+    past.archive_to(hour(8));
+    assert!(!quotes(&past, "acme", 0..2, excursion(1..5), "bulk"));
+    assert!(!quotes(&past, "acme", 0..2, excursion(1..4), "bulk"), "the next owner's reading ended it");
+    assert!(!quotes(&past, "acme", 0..2, open_since(1), "acme"), "it has been another's in between");
+    assert!(!quotes(&past, "bulk", 6..8, excursion(3..7), "bulk"));
+    assert!(!quotes(&past, "bulk", 0..7, open_since(5), "next"), "the archive has yet to hear of a handover");
+
+    for is_archived in [true, false] {
+        let mut past = Past::new(ACME);
+        past.upload("s", hour(2) - 1, steady(0..2, 30));
+        past.archive_to(hour(2));
+        past.apply(hour(4), BULK);
+        past.upload("s", hour(5), steady(2..4, 30));
+        if is_archived {
+            past.archive_to(hour(8));
+        }
+        assert!(!quotes(&past, "acme", 0..2, excursion(1..3), "bulk"), "its end was uploaded under the next owner");
+    }
+}
+
+#[test]
+fn a_report_does_not_deny_a_retired_sensors_excursions_once_its_tokens_column_is_gone() {
+    for (column, count) in [("customer", "Excursions: 0"), ("client", "Excursions: unknown")] {
+        let mut past = Past::new(&format!("{ACME} t,d0,acme,15m"));
+        past.upload("s", hour(4) - 1, steady(0..4, 30));
+        past.apply(hour(4), "sensor,depot,customer,period t,d0,acme,15m");
+        past.apply(hour(5), &format!("sensor,depot,{column},period t,d0,acme,15m u,d0,acme,15m"));
+        past.archive_to(hour(8));
+        let root = root_with(&[], json!({"customer": "acme"}));
+        assert_has(&report_from(root, &past, ["--sensor", "s"], &(hour(0)..hour(4)))[0], &[count]);
+    }
+}
+
 #[test]
 fn a_report_has_no_rejected_value_that_may_be_another_customers() {
     let (mut past, reason) = (handed_over(BULK), Reason::InvalidValue as u8);

@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::TryStreamExt;
-use tiertrack_archive::{self as archive, Point, Ranges, Row, Selection};
+use tiertrack_archive::{self as archive, Archive, Point, Ranges, Row, Selection};
 use tiertrack_protocol::Selector;
 use tiertrack_query::{Millis, Time};
 
@@ -105,6 +105,22 @@ impl Life {
         described.chain(in_folder.map(|guise| self.guises[guise].labels["depot"].as_str()))
     }
 
+    /// Whether the fleet had it under labels that the report leaves out, at any of these times.
+    pub fn had_other_labels(&self, subject: &Subject, times: Range<Time>) -> bool {
+        let mut during = self.past.eras.iter().filter(|era| era.times.start < times.end && era.times.end > times.start);
+        during.any(|era| !subject.has_labels(&self.guises[self.guise_of[era.subject]]))
+    }
+
+    /// Whether the fleet's history shows that a reading was logged under the report's labels.
+    pub fn has_labels_at(&self, subject: &Subject, row: &Row) -> bool {
+        let described = self.past.subject_of(row).filter(|_| row.logged_at.is_some());
+        described.is_some_and(|place| subject.has_labels(&self.guises[self.guise_of[place]]))
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.past.eras.last().is_some_and(|era| era.times.end < Time::MAX)
+    }
+
     /// Whether the fleet's history shows that all of a share is under a token's labels. A fleet folder cannot show that.
     pub fn is_under(&self, only: &Selector, subject: &Subject, share: &Share) -> bool {
         let (span, subjects) = (share.span(), &self.past.subjects);
@@ -114,10 +130,9 @@ impl Life {
         let mut own = alike.map(|it| it.0).filter(|it| depots.contains(&*it.depot)).peekable();
         // The roots forget what a sensor had in a column that is dropped.
         let mut since = self.past.eras.iter().filter(|era| era.times.end > span.start);
-        let columns = || only.0.keys().filter(|column| !["depot", "sensor"].contains(&column.as_str()));
         own.peek().is_some()
             && own.all(|it| only.admits(&it.depot, &self.past.name, it.labels.iter().map(|it| (&**it.0, &**it.1))))
-            && since.all(|era| columns().all(|column| subjects[era.subject].labels.contains_key(column)))
+            && since.all(|era| has_columns(&subjects[era.subject], only))
     }
 
     /// In order, from the beginning of time. There are none if the fleet's history is silent. A sensor that is asked for by name is never away.
@@ -242,6 +257,22 @@ impl Share {
         all.sort_by_key(|it| it.0.start);
         all
     }
+}
+
+fn has_columns(sensor: &archive::Subject, only: &Selector) -> bool {
+    only.0.keys().all(|column| ["depot", "sensor"].contains(&column.as_str()) || sensor.labels.contains_key(column))
+}
+
+/// Whether the fleet is known to have a token's columns still. A retired sensor's own eras do not show that one was dropped.
+pub async fn keeps_columns(archive: &Archive, only: &Selector) -> anyhow::Result<bool> {
+    if has_columns(&archive::Subject::default(), only) {
+        return Ok(true);
+    }
+    let history = archive.fleet_history(|_| true).await?;
+    let present = history.values().filter_map(|life| {
+        life.eras.last().filter(|era| era.times.end == Time::MAX).map(|era| &life.subjects[era.subject])
+    });
+    Ok(present.max_by_key(|it| it.since).is_some_and(|it| has_columns(it, only)))
 }
 
 /// `None` if the fleet's history is silent.

@@ -66,9 +66,13 @@ impl Excursion {
         self.min.zip(self.max)
     }
 
-    /// Takes out what may be another's. A note can speak of any part of it, whenever it was made.
+    /// Takes out the values that are not its section's.
     pub fn share(&mut self) {
         (self.is_shared, self.min, self.max) = (true, None, None);
+    }
+
+    /// A note can speak of any part of it, whenever it was made.
+    pub fn withhold_notes(&mut self) {
         self.acknowledgements.iter_mut().for_each(|it| (it.by, it.note) = Default::default());
     }
 

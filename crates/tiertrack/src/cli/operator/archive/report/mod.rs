@@ -8,6 +8,7 @@ mod eras;
 mod excursions;
 mod figures;
 mod html;
+mod notes;
 mod rejected;
 mod section;
 mod subject;
@@ -22,6 +23,7 @@ use anyhow::{Context, ensure};
 use tiertrack_protocol::Selector;
 use tiertrack_query::{Millis, Time};
 
+use self::eras::{Life, keeps_columns};
 use self::excursions::Sight;
 use self::section::{Section, Sources};
 use self::subject::Subject;
@@ -83,13 +85,17 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
         let remark_on_labels = super::shortfalls::remark_on_labels(&unlabelled).inspect(|it| eprintln!("{it}"));
         let (mut sections, mut is_migrated) = (Vec::new(), false);
         let aftermath = selection.aftermath().await?;
+        let may_lack_column = lives.iter().any(Life::is_retired) && !keeps_columns(&opened, &sight.only).await?;
         let sources = Sources {
+            archive: &opened,
             selection: &selection,
             aftermath: &aftermath,
             root: root.as_ref(),
             sight: &sight,
             subject: &subject,
             period: &period,
+            made_at,
+            may_lack_column,
         };
         for life in lives {
             let (shares, has_migrated) = life.shares(&selection, &subject, &period, gap).await?;

@@ -6,7 +6,7 @@ use std::pin::pin;
 
 use anyhow::Context;
 use futures_util::TryStreamExt;
-use tiertrack_archive::{Aftermath, Doubts, Ranges, Rejection, Selection};
+use tiertrack_archive::{Aftermath, Archive, Doubts, Ranges, Rejection, Selection};
 use tiertrack_query::Time;
 
 use super::eras::{Life, Share};
@@ -46,6 +46,7 @@ pub enum Cause {
 }
 
 pub struct Sources<'a> {
+    pub archive: &'a Archive,
     pub selection: &'a Selection,
     pub aftermath: &'a Aftermath,
     pub root: Option<&'a Client>,
@@ -53,6 +54,9 @@ pub struct Sources<'a> {
     pub subject: &'a Subject,
     /// The whole report's.
     pub period: &'a Range<Time>,
+    pub made_at: Time,
+    /// The fleet may have lost a column of the token's since a sensor was retired.
+    pub may_lack_column: bool,
 }
 
 impl Sources<'_> {
@@ -61,7 +65,7 @@ impl Sources<'_> {
         // An era's last reading stands until the next era begins, and no further.
         let (name, period) = (&sensor.name, span.start..self.period.end.min(span.end + 1));
         let mut excursions =
-            self.excursions(life, &share, &period).context("cannot get the excursions from the root")?;
+            self.excursions(life, &share, &period).await.context("cannot get the excursions from the root")?;
         let mut shared = Vec::from_iter(excursions.iter_mut().flatten().filter(|it| it.is_shared));
         let mut doubts = self.selection.doubts(name);
         doubts.missing = doubts.missing.union(&Ranges::of(self.selection.date_of_reach(name, &doubts), Time::MAX));
@@ -115,7 +119,9 @@ impl Sources<'_> {
             rejected,
             figures,
             excursions,
-            why_fewer: self.sight.why_fewer(|only| life.is_under(only, self.subject, &share)),
+            why_fewer: self.sight.why_fewer(|only| {
+                !(self.may_lack_column && life.is_retired()) && life.is_under(only, self.subject, &share)
+            }),
         })
     }
 
@@ -124,12 +130,26 @@ impl Sources<'_> {
         !share.owns(times) && !life.guises.iter().all(|guise| self.subject.has_labels(guise))
     }
 
-    fn excursions(&self, life: &Life, share: &Share, period: &Range<Time>) -> anyhow::Result<Option<Vec<Excursion>>> {
+    async fn excursions(
+        &self,
+        life: &Life,
+        share: &Share,
+        period: &Range<Time>,
+    ) -> anyhow::Result<Option<Vec<Excursion>>> {
         let Some(root) = self.root else { return Ok(None) };
         let (name, depot) = (&life.guises[0].name, self.subject.depot.as_deref());
         let has_had = |depot: &str| share.depots.iter().any(|it| **it == *depot);
         let mut found = tokio::task::block_in_place(|| excursions(root, name, depot, period, has_had))?;
-        found.iter_mut().filter(|it| self.may_be_anothers(life, share, it.times())).for_each(Excursion::share);
+        for it in found.iter_mut().filter(|it| self.may_be_anothers(life, share, it.times())) {
+            it.share();
+            let is_beyond = it.start < self.period.start || it.times().end > self.period.end;
+            let has_notes = it.acknowledgements.iter().any(|note| !note.by.is_empty());
+            // What cannot be read outside the period shows nothing, and is no reason to give no report.
+            if !(is_beyond && has_notes && self.is_all_ours(root, life, it, share.longest_wait).await.unwrap_or(false))
+            {
+                it.withhold_notes();
+            }
+        }
         Ok(Some(found))
     }
 }
