@@ -13,6 +13,6 @@ A restore keeps that note, since its backup may be from during the wait: `a_newe
 An upgrade's wait bars changes but takes reports, which would come before the revival. So a retired depot that needs one is put off until that wait ends:
 `a_newer_query_has_a_retired_depot_that_turns_up_during_an_upgrades_wait`.
 
-**Cost.** One more field in the snapshot. After an upgrade by a backup, such a depot's last readings wait until every hub is heard or given up.
+**Cost.** One more field in the snapshot. After an upgrade by a backup, such a depot's last readings wait until every hub is heard or given up. So does a page for them, even under an older rule, and no alarm names the depot meanwhile.
 
 **Test.** `a_newer_query_has_the_readings_of_a_retired_depot_that_turns_up_while_a_hub_is_awaited`.

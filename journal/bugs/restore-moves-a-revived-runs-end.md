@@ -17,4 +17,6 @@ If the backup is from before the relabel, one report can also show the run that 
 
 **Cost.** An entry of tens of bytes for each report that shows such a run, and one more field in the snapshot.
 
+**Still open.** A restore can change [two such runs](restore-joins-two-runs-of-an-old-image.md), or [a cut that a cold reading follows](restore-moves-a-relabels-cut.md).
+
 **Test.** `a_restore_keeps_the_ends_of_an_old_images_runs_under_old_labels`.

@@ -674,6 +674,62 @@ fn a_restore_keeps_the_ends_of_an_old_images_runs_under_old_labels() {
     }
 }
 
+/// The image is put back, and takes these readings before it reaches a hub.
+fn read_as_the_image(world: &mut World, values: &[i64]) {
+    play(world, &[(CUT, 0), (RESTORE, 0), (START, 5000)]);
+    values.iter().for_each(|&value| read(world, 0, value, 10_000));
+    play(world, &[(MEND, 60_000)]);
+}
+
+/// A run that began after the image was taken is listed, and is open.
+fn with_an_image_and_a_run() -> World {
+    let mut world = with_an_image(None, true);
+    world.has_own_checker = true;
+    (0..2).for_each(|_| read(&mut world, 0, WARM, 10_000));
+    assert!(matches!(listed(&world)[..], [(_, None, false)]));
+    world
+}
+
+#[test]
+#[should_panic(expected = "warm readings are in no excursion")]
+fn known_issue_an_old_images_warm_readings_are_in_no_excursion_if_a_relabel_has_cut_a_run() {
+    let mut world = with_an_image_and_a_run();
+    play(&mut world, &[(RELABEL, 20_000)]);
+    let (counted, put_back) = (world.sites[1].log().tip().readings(), EPOCH + world.now);
+    read_as_the_image(&mut world, &[WARM; 3]);
+    assert_eq!(world.sites[1].log().tip().readings(), counted + 3);
+    let listed = listed(&world);
+    assert!(listed.iter().any(|it| it.1 > Some(put_back + 5000)), "warm readings are in no excursion: {listed:?}");
+}
+
+#[test]
+#[should_panic(expected = "a restore has changed an old image's runs")]
+fn known_issue_a_restore_joins_two_runs_of_an_old_image_or_moves_the_firsts_end() {
+    let mut world = with_an_image(None, true);
+    world.has_own_checker = true;
+    play(&mut world, &[(RELABEL, 20_000), (Action::BackupRoots, 1000)]);
+    for _ in 0..2 {
+        read_as_the_image(&mut world, &[COLD, WARM, WARM, WARM]);
+        read(&mut world, 0, COLD, 5000);
+    }
+    let before = listed(&world);
+    assert!(matches!(before[..], [(_, Some(_), true), (_, Some(_), true)]), "{before:?}");
+    play(&mut world, &[(Action::RestoreRoots, 90_000)]);
+    assert_eq!(listed(&world), before, "a restore has changed an old image's runs");
+}
+
+#[test]
+#[should_panic(expected = "a restore has moved the relabel's cut")]
+fn known_issue_a_restore_moves_a_relabels_cut_to_an_old_images_cold_reading() {
+    let mut world = with_an_image_and_a_run();
+    play(&mut world, &[(Action::BackupRoots, 1000), (RELABEL, 20_000)]);
+    read_as_the_image(&mut world, &[COLD]);
+    let before = listed(&world);
+    assert!(matches!(before[..], [(_, Some(_), true)]), "{before:?}");
+    play(&mut world, &[(Action::RestoreRoots, 90_000)]);
+    assert_eq!(listed(&world), before, "a restore has moved the relabel's cut");
+}
+
 /// The changes are of another sensor, so `record` prints the fleet that the archive has. The oracle holds that to be the one in its facts.
 #[test]
 #[should_panic(expected = "the archive names another fleet than the receipt")]
