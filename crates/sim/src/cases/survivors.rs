@@ -1,7 +1,9 @@
 //! Readings that only one disk still holds: a backup, a clone or a hub.
 
+use tiertrack_query::Log;
+
 use super::fixtures::{BACKUP, CUT, DEPOT, MEND, RESTORE, ROOT, START, WIPE};
-use super::fixtures::{excursion_starts, have_excursion, hushed, plan, play, put_rule, read, running, source};
+use super::fixtures::{excursion_starts, have_excursion, hushed, now, plan, play, put_rule, read, running, source};
 use super::{HOME, after};
 use crate::action::Action;
 use crate::gap::Gap;
@@ -34,6 +36,37 @@ fn readings_that_went_to_a_clone_count_once_though_it_was_switched_off_before_it
     after(&mut world, Action::Heal, 0);
     come_to_rest(&mut world).unwrap();
     assert!(world.oracle.ledger.logged_again() > 0 && source(&mut world).pending == 0);
+}
+
+/// An idle clone is covered past three readings that the depot takes while it is cut off. The clone is switched off, and the depot links.
+fn assert_readings_count_after_an_idle_clones_coverage(is_restored: bool) {
+    let mut world = hushed(plan());
+    read(&mut world, 0, 1, 5000);
+    play(&mut world, &[(Action::BackupRoots, 5000), (CUT, 0), (DISPLACE, 45_000)]);
+    (2..5).for_each(|value| read(&mut world, 0, value, 1000));
+    let last_read_by = now(&world);
+    world.run_for(10_000).unwrap();
+    let before = source(&mut world);
+    let covered_to = before.covered_to.unwrap();
+    assert!(before.readings == 1 && covered_to > last_read_by, "{before:?}");
+
+    after(&mut world, STOP_COPY, 0);
+    is_restored.then(|| after(&mut world, Action::RestoreRoots, 0));
+    after(&mut world, MEND, 90_000);
+    assert_eq!(source(&mut world).readings, 4);
+    let within = world.sites[1].disk().tip_at(covered_to).unwrap().readings();
+    assert_eq!(within, 1, "readings are dated inside coverage that was published without them");
+}
+
+#[test]
+fn readings_count_after_the_coverage_that_an_idle_clone_gave() {
+    assert_readings_count_after_an_idle_clones_coverage(false);
+}
+
+#[test]
+#[should_panic(expected = "readings are dated inside coverage that was published without them")]
+fn known_issue_a_restore_dates_a_clones_readings_inside_coverage_that_was_published_without_them() {
+    assert_readings_count_after_an_idle_clones_coverage(true);
 }
 
 /// The hub's disk is full, so only the depot can supply the archive.
