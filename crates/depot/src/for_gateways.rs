@@ -19,20 +19,17 @@ impl<L: Log> Depot<L> {
     }
 
     /// Logs readings that were acknowledged before the depot heard of their sensors. Like the others in their messages, they are
-    /// from before any relabel that it has heard of since. Each goes to the stay that its name last had by the version `fleet`, unless a move
-    /// has ended that: its time then says where it belongs.
+    /// from before any relabel that it has heard of since.
     pub fn ingest_kept<'a>(
         &mut self,
         now: Now,
-        fleet: Version,
         batch: impl IntoIterator<Item = Item<'a>>,
     ) -> Result<Receipt, IntakeError> {
         self.follow_cuts(now);
         self.check_ready()?;
         let first_number = |item: &Item| {
-            let all = self.numbering.all_of_name(item.as_ref().ok()?.sensor);
-            let then = all.iter().rfind(|&&no| self.numbering.layout.sensors[usize::from(no)].added <= fleet);
-            Some(self.numbering.relabels.stay(then.filter(|&&no| !self.has_left(no)).or(all.last())?)[0])
+            let last = self.numbering.all_of_name(item.as_ref().ok()?.sensor).last()?;
+            Some(self.numbering.relabels.stay(last)[0])
         };
         let items = Vec::from_iter(batch);
         // One that has no number is rejected before that is looked at.

@@ -169,12 +169,9 @@ impl<'a, L: Log> Judge<'a, L> {
                 let number = own.filter(|&own| !has_left(own)).or_else(|| numbering.working(incoming.sensor));
                 // It may have left, come back and been retired.
                 let number = number.or(last.filter(|_| own.is_some() || self.origin == Origin::Rescued));
-                // A kept one is known to be from before the next stay, which it would join if it were pending.
-                let is_earlier = |no| self.origin == Origin::Broker && last.map(stay_of) != Some(stay_of(no));
                 let is_over = |no| {
                     self.depot.retired_at(numbering.relabels.last(no)).is_some_and(|at| incoming.time > at)
                         && self.origin != Origin::Accepted
-                        && !is_earlier(no)
                 };
                 // A broker may have queued it before its sensor was retired, and its publisher cannot be told.
                 let was_working = |&no: &SensorNo| self.depot.retired_at(no) >= Some(incoming.time) && !has_left(no);

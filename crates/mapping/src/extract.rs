@@ -312,10 +312,14 @@ pub(crate) fn each_of(value: &Value) -> &[Value] {
     value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
 }
 
-/// A tag is always text, and a line's `2` is a float. So `2`, `2.0` and `"2"` are alike.
-fn is_alike(one: &Value, other: &Value) -> bool {
+/// A tag is always text, and a line's `2` is a float. So `2`, `2.0` and `"2"` are alike. But a message's `"1.10"` is a name, and not `1.1`.
+fn is_alike(mark: &Value, own: &Value) -> bool {
     let is_float_of = |float: &Value, other| float.is_f64() && as_text(other).parse().ok() == float.as_f64();
-    as_text(one) == as_text(other) || is_float_of(one, other) || is_float_of(other, one)
+    let text = as_text(mark);
+    match own.as_str() {
+        Some(own) => own == text || mark.is_f64() && text.strip_suffix(".0") == Some(own),
+        None => text == as_text(own) || is_float_of(mark, own) || is_float_of(own, mark),
+    }
 }
 
 fn as_text(value: &Value) -> String {

@@ -35,6 +35,16 @@ fn a_mark_of_unless_is_the_same_number_however_it_is_written() {
 }
 
 #[test]
+fn a_mark_of_unless_does_not_take_text_for_a_number_that_is_spelt_otherwise() {
+    for (mark, tag, count) in
+        [("1.1", "1.1", 0), ("1.1", "1.10", 1), ("1.0", "1.0", 0), ("1.0", "01", 1), ("'1.0'", "1", 1)]
+    {
+        let table = format!("unless = {{ channel = {mark} }}\nvalues = [{{ path = 'v', sensor = 's' }}]");
+        assert_eq!(read(&table, &format!(r#"{{"v": 4, "channel": "{tag}"}}"#)).len(), count, "{mark} {tag}");
+    }
+}
+
+#[test]
 fn a_word_may_be_a_number() {
     let table = "values = [{ path = '', sensor = 's', words = { '1' = 0, '0' = 1 } }]";
     for (payload, value) in [("1", 0.0), ("0", 1.0), ("1.0", 0.0), (r#""1""#, 0.0), ("2", 2.0), ("\u{feff}1", 0.0)] {

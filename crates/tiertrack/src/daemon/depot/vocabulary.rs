@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Included, Unbounded};
 
 use tiertrack_mapping::Mappings;
-use tiertrack_query::{Layout, SensorNo, Time, Version};
+use tiertrack_query::{Layout, Profile, SensorNo, Time, Version};
 
 #[derive(Default)]
 pub struct Vocabulary {
     pub working: BTreeSet<String>,
+    /// Those of the working ones.
+    pub profiles: BTreeMap<String, Profile>,
     /// Those that have been here, and are not now, each with its last number in the log.
     pub retired: BTreeMap<String, usize>,
     /// When each that has been moved away from here last was.
@@ -29,6 +31,7 @@ impl Vocabulary {
     /// `layout` is in the log's numbers.
     pub fn new(layout: &Layout) -> Vocabulary {
         let working = layout.sensors.iter().filter(|sensor| sensor.retired.is_none());
+        let profiles = working.clone().map(|sensor| (sensor.name.clone(), sensor.profile())).collect();
         let working = BTreeSet::from_iter(working.map(|sensor| sensor.name.clone()));
         let retired = layout.sensors.iter().enumerate().filter(|(_, sensor)| !working.contains(&sensor.name));
         let name_of = |no| Some(layout.sensors.get(usize::from(no))?.name.clone());
@@ -52,6 +55,7 @@ impl Vocabulary {
         Vocabulary {
             retired: retired.map(|(no, sensor)| (sensor.name.clone(), no)).collect(),
             working,
+            profiles,
             moved_at: moved_at.collect(),
             came,
             added,

@@ -229,10 +229,10 @@ fn ingest_all_but(
     request: Option<(&[KeyedRequest], bool)>,
 ) -> Result<Receipt, IntakeError> {
     let origin = batch.brought_by.unwrap_or(Origin::Gateway);
-    let mut ingest = |items: &mut dyn Iterator<Item = _>| match (request, batch.kept_for) {
-        (Some(request), _) => depot.ingest_request(now, request, items, batch.is_divisible),
-        (None, Some(fleet)) => depot.ingest_kept(now, fleet, items),
-        (None, None) => depot.ingest_from(now, origin, items, batch.is_divisible),
+    let mut ingest = |items: &mut dyn Iterator<Item = _>| match request {
+        Some(request) => depot.ingest_request(now, request, items, batch.is_divisible),
+        None if batch.was_kept => depot.ingest_kept(now, items),
+        None => depot.ingest_from(now, origin, items, batch.is_divisible),
     };
     if refused.is_empty() && overtaken.is_empty() {
         return ingest(&mut batch.for_intake());

@@ -92,7 +92,8 @@ impl Store {
                     let form = Form::Published(published.topic.to_string(), published.filters().cloned().collect());
                     let id = (message.pkid != 0)
                         .then(|| u64::from(message.pkid) << 32 | u64::from(crc32fast::hash(&message.payload)));
-                    let parts = vec![items.take_part(&message.payload)];
+                    let mut parts = vec![items.take_part(&message.payload)];
+                    parts[0].leave_out_invalid(&vocabulary);
                     let (is_new, fleet) = (!message.dup, vocabulary.fleet);
                     kept.insert(source, strangers::Message { time: None, id, is_new, form, fleet, parts });
                 }
@@ -221,6 +222,7 @@ impl Store {
         if !movable.is_empty() {
             batch = self.task.dated(batch).await?;
             (0..sources.len()).for_each(|index| batch.fix_date(index, batch.time_of(index)));
+            self.keep_pace(&batch).await;
         }
         // A message that kept its own times is known by them, until a changed value follows it under the same ones.
         let mut has_moved = !batch.movable().map(|(_, reading)| reading.time).eq(stated);
@@ -249,19 +251,15 @@ impl Store {
             self.task.background.run(self.redeliveries.save()).await.context("cannot save the times of messages")?;
             self.redeliveries.saved();
         }
-        self.keep_pace(&batch, kept).await;
         Ok(batch)
     }
 
-    /// Waits out the milliseconds that the readings, kept ones included, were given beyond [`MOST_LEAD`]. A long queue would otherwise be dated
-    /// further and further ahead, until it was rejected for that.
-    async fn keep_pace(&self, batch: &Batch, kept: &BTreeMap<usize, strangers::Message>) {
+    /// Waits out the milliseconds that the batch's readings were given beyond [`MOST_LEAD`]. A long queue would otherwise be dated
+    /// further and further ahead, until it was rejected for that. Kept readings are not waited for, since that holds back every topic.
+    async fn keep_pace(&self, batch: &Batch) {
         let (mut counts, limit) = (HashMap::<&str, u64>::new(), self.task.date() + MOST_LEAD);
         for (_, reading) in batch.iter().enumerate().filter(|it| batch.is_undated(it.0)) {
             reading.into_iter().filter(|it| it.time > limit).for_each(|it| *counts.entry(it.sensor).or_default() += 1);
-        }
-        for it in kept.values().flat_map(|it| &it.parts[0].strangers).filter(|it| it.is_undated() && it.time > limit) {
-            *counts.entry(&it.sensor).or_default() += 1;
         }
         if let Some(most) = counts.into_values().max() {
             tokio::time::sleep(Duration::from_millis(most)).await;

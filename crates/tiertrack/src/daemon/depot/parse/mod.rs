@@ -28,7 +28,7 @@ use tiertrack_depot::{Incoming, Malformed};
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{BadReading, Place, Unusable};
 use tiertrack_protocol::timing::READING_AHEAD;
-use tiertrack_query::{MAX_NAME, Time, Version};
+use tiertrack_query::{MAX_NAME, Time};
 
 use super::strangers::{Part, Stranger};
 use super::vocabulary::Vocabulary;
@@ -145,8 +145,8 @@ pub struct Batch {
     pub removed: Arc<OnceLock<Vec<usize>>>,
     /// A stranger in it has no time.
     pub may_keep_undated: bool,
-    /// Its readings were acknowledged before the depot heard of their sensors. They go to the stays that those had in this version of the fleet.
-    pub kept_for: Option<Version>,
+    /// Its readings were acknowledged before the depot heard of their sensors.
+    pub was_kept: bool,
     /// What it was read with, if its sender keeps each reading of a sensor that this lacks and that intake rejects.
     pub read_with: Option<Arc<Vocabulary>>,
     /// How often something was passed over.

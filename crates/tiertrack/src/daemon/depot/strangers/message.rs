@@ -105,6 +105,11 @@ impl Part {
         self.strangers.push(stranger);
     }
 
+    /// Nor is it told of a value that is outside its sensor's valid range, so that may yet count under another name.
+    pub fn leave_out_invalid(&mut self, vocabulary: &Vocabulary) {
+        self.judged.retain(|it| vocabulary.profiles.get(&it.0).is_none_or(|profile| profile.admits(it.1)));
+    }
+
     pub fn is_worth_keeping(&self) -> bool {
         self.has_rest || !self.strangers.is_empty()
     }

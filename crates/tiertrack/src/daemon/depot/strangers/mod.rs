@@ -91,42 +91,14 @@ impl Stranger {
     /// Whether the depot would have taken it, if it had heard at once of each move.
     fn belongs_here(&self, arrival: Time, vocabulary: &Vocabulary) -> bool {
         let came = vocabulary.came.get(&self.sensor).into_iter().flatten().find(|&&time| Some(time) > self.came);
-        came.is_some_and(|&came| self.follows_move(arrival, came)) && !self.had_left(vocabulary)
+        came.is_some_and(|&came| came <= self.time.max(arrival + MOVE_NOTICE.as_millis() + CLOCKS_APART))
+            && !self.had_left(vocabulary)
     }
 
     /// The version of the fleet that has since added its sensor here.
     fn added_in(&self, vocabulary: &Vocabulary) -> Option<Version> {
         let mut versions = vocabulary.added.get(&self.sensor)?.iter().copied();
         versions.find(|&version| version > self.fleet).filter(|_| !self.had_left(vocabulary))
-    }
-
-    /// Whether a move at this time would have been heard of, or had been made, when it came.
-    fn follows_move(&self, arrival: Time, came: Time) -> bool {
-        came <= self.time.max(arrival + MOVE_NOTICE.as_millis() + CLOCKS_APART)
-    }
-
-    /// Its sensor may have been put here several times since, for one owner after another. Returns the last version of the fleet
-    /// before a stay that began after it came, or else the version whose time that waits for.
-    fn kept_for(
-        &self,
-        arrival: Time,
-        vocabulary: &Vocabulary,
-        applied: &BTreeMap<Version, Time>,
-    ) -> Result<Version, Version> {
-        let is_addition = |version| vocabulary.added.get(&self.sensor).is_some_and(|all| all.contains(version));
-        let numbered = vocabulary.numbered.get(&self.sensor).into_iter().flatten();
-        let stays =
-            numbered.filter(|(version, came)| *version > self.fleet && (came.is_some() || is_addition(version)));
-        for &(version, came) in stays.skip(1) {
-            let had_begun = match came {
-                Some(came) => self.follows_move(arrival, came),
-                None => *applied.get(&version).ok_or(version)? <= arrival,
-            };
-            if !had_begun {
-                return Ok(version - 1);
-            }
-        }
-        Ok(Version::MAX)
     }
 
     fn had_left(&self, vocabulary: &Vocabulary) -> bool {
@@ -165,8 +137,8 @@ struct Files {
 }
 
 struct Waiting {
-    /// By the version of the fleet that they are [for](Stranger::kept_for), in the order in which they came.
-    strangers: BTreeMap<Version, Vec<Stranger>>,
+    /// In the order in which they came.
+    strangers: Vec<Stranger>,
     /// The versions that have added the sensors of any that are kept, whether or not those turn out to belong here.
     additions: BTreeSet<Version>,
 }
@@ -227,8 +199,8 @@ impl Files {
 
     /// Those that belong here, and that intake has not had.
     fn waiting(&self, vocabulary: &Vocabulary) -> io::Result<Waiting> {
-        // With the version that added its sensor, unless a move brought that, and its arrival.
-        let mut kept = Vec::<(Stranger, Option<Version>, Time)>::new();
+        // With the version that added its sensor, unless a move brought that.
+        let mut kept = Vec::<(Stranger, Option<Version>)>::new();
         let (mut additions, mut spacing) = (BTreeSet::new(), Spacing::default());
         for (name, _) in NAMES.into_iter().zip([&self.older, &self.newer]).filter(|(_, file)| file.length() > 0) {
             // To open it waits out a disk's errors, and every new message would wait too.
@@ -241,7 +213,7 @@ impl Files {
                             message.newcomers(at, vocabulary).into_iter().filter(|it| !spacing.is_repeat(it, &message))
                         {
                             if it.belongs_here(at, vocabulary) {
-                                kept.push((it, None, at));
+                                kept.push((it, None));
                             } else if let Some(added) = it.added_in(vocabulary) {
                                 additions.insert(added);
                                 let came_by = it.time.max(at + CLOCKS_APART);
@@ -249,7 +221,7 @@ impl Files {
                                     self.applied
                                         .get(&added)
                                         .filter(|&&time| time <= came_by)
-                                        .map(|_| (it, Some(added), at)),
+                                        .map(|_| (it, Some(added))),
                                 );
                             }
                         }
@@ -257,7 +229,7 @@ impl Files {
                     }
                 }
                 Record::Admitted(by) => {
-                    kept.retain(|(it, added, _)| {
+                    kept.retain(|(it, added)| {
                         added.is_some() || by.get(&it.sensor).is_none_or(|&came| came <= it.came)
                     });
                 }
@@ -268,18 +240,7 @@ impl Files {
                 Record::Dropped(_) => {}
             });
         }
-        let (mut strangers, mut is_in_doubt) = (BTreeMap::<_, Vec<_>>::new(), false);
-        for (it, _, at) in kept {
-            match it.kept_for(at, vocabulary, &self.applied) {
-                Ok(fleet) => strangers.entry(fleet).or_default().push(it),
-                Err(awaited) => (is_in_doubt, _) = (true, additions.insert(awaited)),
-            }
-        }
-        // What intake has had is recorded by sensor and by version, so the others wait too.
-        if is_in_doubt {
-            strangers.clear();
-        }
-        Ok(Waiting { strangers, additions })
+        Ok(Waiting { strangers: kept.into_iter().map(|it| it.0).collect(), additions })
     }
 
     /// Returns whether the roots have said when a version was applied that some wait for.
@@ -394,15 +355,12 @@ impl Strangers {
         }
         let (waiting, mut files, vocabulary) =
             task.background.run(move || (files.waiting(&vocabulary), files, vocabulary)).await;
-        let Waiting { strangers, mut additions } = waiting?;
-        let waiting = || strangers.values().flatten();
-        let undated = waiting().rev().filter(|it| it.is_undated()).map(|it| (it.sensor.clone(), Some(it.time)));
+        let Waiting { strangers: waiting, mut additions } = waiting?;
+        let undated = waiting.iter().rev().filter(|it| it.is_undated()).map(|it| (it.sensor.clone(), Some(it.time)));
         task.note_undated(BTreeMap::from_iter(undated).into_iter().collect()).await;
-        for (fleet, some) in
-            strangers.iter().flat_map(|(&fleet, all)| std::iter::repeat(fleet).zip(all.chunks(AT_ONCE)))
-        {
+        for some in waiting.chunks(AT_ONCE) {
             let mut batch = Batch::default();
-            batch.kept_for = Some(fleet);
+            batch.was_kept = true;
             some.iter().try_for_each(|it| batch.push_stranger(it, &vocabulary)).expect("a batch has room for so many");
             mqtt::log(task, batch).await?;
         }
@@ -422,7 +380,7 @@ impl Strangers {
         }
         let (done, awaited): (BTreeSet<_>, _) = additions.into_iter().partition(|it| files.applied.contains_key(it));
         files.awaited = awaited;
-        let by = BTreeMap::from_iter(waiting().map(|it| (it.sensor.clone(), vocabulary.last_came(&it.sensor))));
+        let by = BTreeMap::from_iter(waiting.iter().map(|it| (it.sensor.clone(), vocabulary.last_came(&it.sensor))));
         task.note_kept_logged(vocabulary.clone(), files.awaited.is_empty()).await;
         files.searched_with = vocabulary;
         if !by.is_empty() {
@@ -487,8 +445,7 @@ mod tests {
                     .waiting(&after_moves(came, left))
                     .unwrap()
                     .strangers
-                    .values()
-                    .flatten()
+                    .iter()
                     .map(|it| it.time / MINUTE),
             )
         };
@@ -515,7 +472,7 @@ mod tests {
             files.keep(MINUTE, vec![message]).unwrap();
         }
         let waiting = files.waiting(&after_moves(&[0], None)).unwrap().strangers;
-        assert_eq!(Vec::from_iter(waiting.values().flatten().map(|it| it.value)), [1, 0, 1, 0]);
+        assert_eq!(Vec::from_iter(waiting.iter().map(|it| it.value)), [1, 0, 1, 0]);
     }
 
     #[test]
@@ -534,6 +491,24 @@ mod tests {
         assert_eq!(keep(&strangers, 0, MINUTE, Some(MINUTE)), 0);
         assert_eq!(keep(&strangers, 3, MINUTE, None), 3);
         assert_eq!(keep(&Strangers::open(dir.path()), 4, MINUTE + 1, None), 4);
+    }
+
+    #[test]
+    #[should_panic(expected = "intake would reject it")]
+    fn known_issue_a_long_kept_queue_without_times_is_dated_too_far_ahead() {
+        use tiertrack_protocol::timing::READING_AHEAD;
+        let dir = tempfile::tempdir().unwrap();
+        let strangers = Strangers::open(dir.path());
+        let queue = Vec::from_iter((0..READING_AHEAD.as_millis() + 100).map(|_| {
+            let mut message = van(0, None);
+            message.parts[0].strangers[0].dating = Dating::OnArrival;
+            strangers.date(&mut message, MINUTE, None);
+            message
+        }));
+        let mut files = strangers.files.blocking_lock();
+        files.keep(MINUTE, queue).unwrap();
+        let last = files.waiting(&after_moves(&[0], None)).unwrap().strangers.pop().unwrap();
+        assert!(last.time <= MINUTE + READING_AHEAD, "intake would reject it");
     }
 
     #[test]
@@ -557,9 +532,7 @@ mod tests {
                     .waiting(&after_moves(&[0], None))
                     .unwrap()
                     .strangers
-                    .values()
-                    .flatten()
-                    .count(),
+                    .len(),
                 count
             );
         }

@@ -3,6 +3,7 @@
 mod clocks;
 mod copies;
 mod filters;
+mod kept;
 mod mappings;
 mod moves;
 mod moves_in_outages;

@@ -6,13 +6,13 @@ use super::moves::{counted, place_the_fridge, share_a_broker};
 use super::*;
 
 /// Restarts a depot with no way to its hubs. Returns its true command, and what stands in that way.
-fn strand(network: &mut Network, depot: &str) -> (Vec<String>, [Relay; 2]) {
+pub fn strand(network: &mut Network, depot: &str) -> (Vec<String>, [Relay; 2]) {
     let (command, uplink) = (network.node(depot).command.clone(), network.relay(depot, ["h1", "h2"]));
     uplink.iter().for_each(|relay| relay.set(Flow::Cut));
     (command, uplink)
 }
 
-fn bring_back(network: &mut Network, depot: &str, command: Vec<String>) {
+pub fn bring_back(network: &mut Network, depot: &str, command: Vec<String>) {
     network.node_mut(depot).command = command;
     network.restart(depot);
     network.await_source(depot, "has the fleet", |source| source["fleet"].as_u64() > Some(0));

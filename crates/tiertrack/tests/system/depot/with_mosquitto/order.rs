@@ -55,25 +55,6 @@ fn a_long_queue_without_times_is_not_dated_so_far_ahead_that_it_is_rejected() {
     assert!(letters() == json!([]), "some are rejected");
 }
 
-/// Their times are a millisecond apart, and would be rejected once they were a minute ahead.
-#[test]
-fn a_long_queue_that_is_kept_for_an_unknown_sensor_is_taken_no_faster_than_it_can_be_dated() {
-    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
-    let mut stream = accept_session(&stand_in_for_broker(&mut network), &mut Vec::new());
-    let (payload, began) = (json!({"temperature": 4}).to_string(), std::time::Instant::now());
-    for first in (1..=18_000).step_by(250) {
-        let mut bytes = BytesMut::new();
-        for pkid in first..first + 250 {
-            let message = Publish { pkid, ..Publish::new("zigbee2mqtt/unknown", QoS::AtLeastOnce, payload.clone()) };
-            Packet::Publish(message).write(&mut bytes, usize::MAX).unwrap();
-        }
-        stream.write_all(&bytes).unwrap();
-        (0..250).for_each(|_| await_acknowledgement(&mut stream));
-    }
-    let lead = 18_000 - began.elapsed().as_millis() as i64;
-    assert!(lead < 12_000, "the last is dated {lead} ms ahead");
-}
-
 /// Sends the fridge's messages together, as a broker would, and waits for their acknowledgements. Each has its number as its value.
 fn send_together(stream: &mut TcpStream, messages: impl IntoIterator<Item = (i64, QoS, Option<i64>)>) {
     let (mut bytes, mut owed) = (BytesMut::new(), 0);

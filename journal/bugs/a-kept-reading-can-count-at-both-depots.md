@@ -1,0 +1,7 @@
+# A reading counts at two depots, if its sensor is moved in, out and in, and retired, in one outage
+
+It is [open](../../docs/known-issues/lost-or-doubled/a-kept-reading-can-count-at-both-depots.md), and no fix has been tried.
+
+**Found by** [a review](../runs/review-of-kept-readings.md) on real processes. The reading of the stay at the other depot counted at both, though it had a time. Without the retirement it counted once.
+
+**Cause.** It was not traced. The depot that was cut off counts that kept reading under its last stay.

@@ -1,0 +1,7 @@
+# A kept reading counts for the next depot and owner, if its sensor is added and moved away in one outage
+
+It is [open](../../docs/known-issues/wrong/a-kept-reading-follows-a-sensor-that-is-added-and-moved.md), and no fix has been tried.
+
+**Found by** [a review](../runs/review-of-kept-readings.md) on real processes. A sensor was added at a depot that was cut off, read, and was moved on for another owner. The reading counted at the second depot, for that owner.
+
+**Cause.** It was not traced. Probably the readings wait for the addition's time, and the move away does not wait for them: `awaits_kept` knows only sensors that a move brought.
