@@ -277,6 +277,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [A review of the changed tests and judges](runs/review-of-changed-tests.md)
 - [A review of revivals, forks, new keys and reports](runs/review-of-revivals.md)
 - [A review of kept messages, frames, `unless` and joined files](runs/review-of-kept-readings.md)
+- [A review of pages, notes and alarms](runs/review-of-alarms.md)
 - [What the bug fixes cost](runs/cost-of-the-fixes.md)
 - [6,000 seeds with maintenances and an Alertmanager](runs/seeds-of-pages.md)
 - [What the first benchmarks found](runs/bench-findings.md)

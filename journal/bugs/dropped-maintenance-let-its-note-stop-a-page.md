@@ -12,4 +12,4 @@
 
 **Test.** `a_window_that_a_page_rests_on_makes_no_room_for_another`.
 
-**Cost.** Up to 2,000 windows are kept. At that number the first that has ended still goes. So it does at 1,000 in restored roots that get their windows back before the excursion.
+**Cost.** Up to 2,000 windows are kept. At that number the first that has ended [still goes](maintenance-that-a-page-rests-on-can-be-dropped.md). So it does at 1,000 in restored roots that get their windows back before the excursion.

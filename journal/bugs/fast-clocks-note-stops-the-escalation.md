@@ -15,4 +15,4 @@ It adds that to the `Sight::age` that it sends, but not to the one that its own 
 
 **Tests.** `a_fast_clocks_note_answers_a_page_only_if_it_was_written_after_the_maintenance`, and `known_issue_a_fast_clock_dates_a_note_after_its_maintenance_if_its_depot_restarts_again`.
 
-**Cost.** `notes.json` has a new field, which earlier releases ignore. A defrost's end may be dated by the same fast clock, so a note that follows it by less than the clock's lead stops no page.
+**Cost.** `notes.json` has a new field, which earlier releases ignore. A defrost's end may be dated by the same fast clock, so a note that follows it by less than the clock's lead [stops no page](fast-clocks-note-after-a-defrost-may-not-count.md).

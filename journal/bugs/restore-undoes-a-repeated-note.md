@@ -12,4 +12,4 @@
 
 **Test.** `a_repeated_note_outlives_a_restore_but_still_stops_no_page_that_has_not_been_sent`.
 
-**Cost.** A new kind of entry, of tens of bytes. As before, a repeat stops no escalation that falls due before its alert counts as paged, which takes a short `--escalate-after`. Other words do.
+**Cost.** A new kind of entry, of tens of bytes. As before, a repeat [stops no escalation](repeated-note-does-not-stop-an-early-escalation.md) that falls due before its alert counts as paged, which takes a short `--escalate-after`. Other words do.

@@ -62,7 +62,13 @@ fn a_null_row_may_be_well_only_if_some_condition_picks_among_its_readings() {
 #[test]
 #[should_panic(expected = "its null is taken for missing readings")]
 fn known_issue_a_null_from_a_case_of_one_and_zero_or_from_a_zero_sum_clears_no_alarm() {
-    let is_well = ["max(CASE WHEN value > 8 THEN 1 WHEN value < 2 THEN 0 END)", "count(*) / sum(value)"].map(|it| {
+    let aggregates = [
+        "max(CASE WHEN value > 8 THEN 1 WHEN value < 2 THEN 0 END)",
+        "count(*) / sum(value)",
+        "max(value / (value > 8))",
+        "avg((CASE WHEN value > 8 THEN value END) > 10)",
+    ];
+    let is_well = aggregates.map(|it| {
         let queries = [("q".into(), exact(&format!("SELECT {it} FROM latest")))].into();
         Catalog::found(&fleet(&DEPOTS, &SENSORS), &queries).unwrap().may_match_none(0)
     });

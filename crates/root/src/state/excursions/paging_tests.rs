@@ -613,3 +613,46 @@ fn only_the_unit_that_a_probe_was_in_when_it_warmed_explains_that() {
         assert_eq!(Vec::from_iter(pages), [1, 0, 0, 1], "under number {own}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the repeat is undone")]
+fn known_issue_a_restore_undoes_a_note_that_is_repeated_just_after_a_maintenance() {
+    let (mut state, id) = (founded(), ExcursionId { start: at(10), depot: 0, sensor: 0, rule: 0 });
+    let events = [event(15, Stage::Confirmed(at(10)))];
+    let note = || Change::Acknowledge { ids: vec![id], note: "mine".into(), seen_at: None };
+    report(&mut state, 0, 15, &events);
+    change(&mut state, 20, note());
+    change(&mut state, 30, window(30..50));
+    change(&mut state, 51, note());
+    state.review_notes(at(52));
+    let noticed_at = [(id, at(50))].into();
+    state.take_delivered(Delivered { time: at(60), fired: vec![id], resolved: Vec::new(), noticed_at });
+    assert!(state.pages().owed(at(LAST)).any(|it| it.2.is_taken));
+    assert!(owed_after_restore(&state, &events, true)[0].1.is_taken, "the repeat is undone");
+}
+
+/// Roots with an open excursion whose only note is from their first maintenance. The other windows were over by 40 s.
+fn noted_in_the_first_of(others: impl Iterator<Item = Range<Time>>) -> State {
+    let (_, mut state) = Story { notes: vec![50], ..warm(35..999) }.under(30..60).play();
+    others.for_each(|it| change(&mut state, LAST, window(it)));
+    assert!(state.pages().owed(at(LAST)).any(|it| !it.2.is_taken));
+    state
+}
+
+#[test]
+#[should_panic(expected = "its note counts")]
+fn known_issue_a_window_that_a_page_rests_on_is_dropped_at_two_thousand() {
+    let mut state = noted_in_the_first_of(std::iter::once(30..40));
+    let second = state.excursions.maintenance()[1].clone();
+    state.excursions.maintenance.resize(2000, second);
+    change(&mut state, LAST, window(1000..1001));
+    assert!(state.pages().owed(at(LAST)).any(|it| !it.2.is_taken), "its note counts");
+}
+
+#[test]
+#[should_panic(expected = "its note counts")]
+fn known_issue_restored_roots_drop_a_window_that_a_page_rests_on() {
+    let state = noted_in_the_first_of((-1000..0).map(|from| from..from + 1));
+    let owed = owed_after_restore(&state, &[event(40, Stage::Confirmed(at(35)))], true);
+    assert!(!owed[0].1.is_taken, "its note counts");
+}

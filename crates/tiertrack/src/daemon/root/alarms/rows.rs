@@ -7,10 +7,13 @@
 //! Rows are judged in two ways. The current ones give each trouble its sign, which raises and clears its alarm. Overdue
 //! windows come from the state's backlog, and can only raise: once for each window, however often it is judged.
 
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+
 use rangemap::RangeSet;
 use tiertrack_protocol::answers::{Answer, Row};
 use tiertrack_query::{Alarm, Fold, Millis, Rule, Time};
-use tiertrack_root::{AlarmRecord, Breach, Lifetime, RowName, Side, Trouble, was_there};
+use tiertrack_root::{AlarmRecord, Breach, Episode, Lifetime, RowName, Side, Trouble, was_there};
 
 use super::signs::{STARTING_FOR, Sign, Signs};
 use crate::utc::rfc3339;
@@ -74,21 +77,39 @@ impl Table<'_> {
             signs.of.extend(is_recent.then_some((too_late, Sign::Unknown)));
         }
         signs.of.extend(signed);
-        signs.of.extend(self.left_behind(record));
+        signs.of.extend(self.left_behind(record, signs.time));
         breaches
     }
 
     /// The breaches in sliding rows that have lost their last sensor, unless an alarm stood then or has since. Such a row only loses
     /// readings, which can put a mean past its limit, so only what more readings could not undo counts.
-    fn left_behind(&self, record: &AlarmRecord) -> Vec<(Trouble, Sign)> {
+    fn left_behind(&self, record: &AlarmRecord, now: Time) -> Vec<(Trouble, Sign)> {
         let has_left = |life: &Lifetime| life.times.end != Time::MAX && !life.times.is_empty();
+        // A row may keep its readings for longer than `latest` keeps an episode.
+        let episodes = LazyCell::new(|| {
+            let all = record.latest.iter().chain(record.history().map(|(_, trouble, episode)| (trouble, episode)));
+            let own = all.filter_map(|it| Some((row_of(it.0).filter(|(row, _)| row.query == self.answer.query)?, it)));
+            let mut by_group = BTreeMap::<_, Vec<_>>::new();
+            own.for_each(|((row, certainly), it)| by_group.entry((&row.group, certainly)).or_default().push(it));
+            by_group
+        });
         let mut signs = Vec::new();
         for (life, rows) in self.groups().filter(|(life, _)| self.rule.every.is_none() && has_left(life)) {
             for test in self.tests(life).filter(|_| rows[0].window.is_some()) {
                 let Some(Crossing { reason, .. }) = test.crossings(rows[0]).find(|it| it.is_final) else { continue };
                 let trouble = self.trouble(&test, rows[0]);
-                if record.latest.get(&trouble).is_none_or(|it| it.cleared_at.is_some_and(|at| at < life.times.end)) {
-                    signs.push((trouble, Sign::Present { reason, patience: 0 }));
+                // Its name changes with the query's number of limits.
+                let tells_of_it = |(name, it): &&(&Trouble, &Episode)| {
+                    (**name == trouble || is_above(&it.reason) == is_above(&reason))
+                        && it.cleared_at.is_none_or(|at| life.times.end <= at)
+                };
+                match episodes.get(&(&*rows[0].group, test.certainly)).into_iter().flatten().find(tells_of_it) {
+                    None => signs.push((trouble, Sign::Present { reason, patience: 0 })),
+                    // This round began before the group left, and would date the alarm's end so.
+                    Some((name, it)) if it.stands() && now < life.times.end => {
+                        signs.push(((*name).clone(), Sign::Unknown))
+                    }
+                    Some(_) => {}
                 }
             }
         }
@@ -308,7 +329,7 @@ fn plain(number: f64) -> String {
 mod tests {
     use serde_json::{Value, json};
     use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Scale};
-    use tiertrack_root::{Episode, Verdicts};
+    use tiertrack_root::{ALARM_MEMORY, Verdicts};
 
     use super::*;
 
@@ -549,6 +570,61 @@ mod tests {
         let earlier = [None, Some(Some(15_000)), Some(None), Some(Some(21_000))];
         assert_eq!(earlier.map(|it| is_raised_after_leaving(Fold::Max, Some(0), it)), [true, true, false, false]);
         assert!(!is_raised_after_leaving(Fold::Max, None, None), "a sensor that has left is not in `latest`");
+    }
+
+    /// How many critical alarms a sliding maximum of 9 has had after some rounds, and whether one stands. Each round is the time at which it
+    /// began, the limits, and whether its page shows that the last sensor left at 20 s.
+    fn alarms_around_leaving(rounds: &[(Time, Alarm, bool)]) -> (usize, bool) {
+        let rows = [row(9, 9, json!({"window": 0}))];
+        let answer = &serde_json::from_value(json!({"query": "q", "id": 1, "since": null, "rows": rows})).unwrap();
+        let rule = Rule { fold: Fold::Max, scale: Scale::Flat, every: None };
+        let (mut judge, mut record, mut raised) = (super::super::judge::Judge::default(), AlarmRecord::default(), 0);
+        for &(time, alarm, has_left) in rounds {
+            let lifetimes = vec![Lifetime { times: 0..if has_left { 20_000 } else { Time::MAX }, ..ALWAYS }];
+            let table = Table {
+                answer,
+                alarm,
+                rule,
+                may_match_none: false,
+                without_readings: None,
+                lifetimes,
+                first_end: None,
+            };
+            let mut signs = Signs { time, of: Default::default(), waiting: Vec::new() };
+            table.read_current(&record, record.latest.values().any(Episode::stands), &mut signs);
+            let verdicts = judge.weigh(&record, signs);
+            raised += verdicts.raise.iter().filter(|it| matches!(it.0, Trouble::Breached(_))).count();
+            let paged = record.alerts().map(|(trouble, it)| (trouble.clone(), it.alert.noticed_at)).collect();
+            record.apply(Verdicts { paged, ..verdicts });
+        }
+        (raised, record.latest.values().any(Episode::stands))
+    }
+
+    #[test]
+    fn a_retirement_during_a_round_raises_no_sliding_alarm_again() {
+        let rounds = [10_000, 19_900, 21_000, 22_000, 23_000].map(|time| (time, ABOVE, time > 10_000));
+        assert_eq!(alarms_around_leaving(&rounds), (1, false));
+    }
+
+    #[test]
+    fn a_row_that_slides_for_longer_than_an_alarm_is_remembered_raises_none_again() {
+        let rounds = [10_000, 21_000, 2 * ALARM_MEMORY, 3 * ALARM_MEMORY].map(|time| (time, ABOVE, time > 10_000));
+        assert_eq!(alarms_around_leaving(&rounds), (1, false));
+    }
+
+    #[test]
+    fn another_number_of_limits_raises_no_alarm_again_for_a_group_that_has_left() {
+        let (both, below) = (Alarm { below: Some(2.0), ..ABOVE }, Alarm { above: None, below: Some(10.0) });
+        let after_edit = |old, new| {
+            alarms_around_leaving(&[
+                (10_000, old, false),
+                (21_000, old, true),
+                (22_000, new, true),
+                (23_000, new, true),
+            ])
+        };
+        assert_eq!([after_edit(ABOVE, both), after_edit(both, ABOVE)], [(1, false); 2]);
+        assert_eq!(after_edit(below, both), (2, false), "an alarm for the other side tells nothing of this one");
     }
 
     #[test]

@@ -1,0 +1,13 @@
+# A repeated note does not stop an escalation that falls due before its alert counts as paged
+
+It is [open](../../docs/known-issues/wrong/a-repeated-note-does-not-stop-an-early-escalation.md). No fix has been built.
+
+**Found** while [repeated notes were made to outlive a restore](restore-undoes-a-repeated-note.md).
+
+**How it shows.** An excursion is escalated though somebody has answered its page.
+
+**Cause.** A repeat may be only a late retry, so `Excursion::page` lets it stop no page but one that counts as sent. The wait for an escalation does not depend on that.
+
+**Options.** To believe every repeat would let a retry cancel a page that nobody was sent. To hold the escalation until the first alert counts as paged would make it later than was asked.
+
+**Test.** None shows the escalation. `a_repeated_note_outlives_a_restore_but_still_stops_no_page_that_has_not_been_sent` has the rule that causes it.
