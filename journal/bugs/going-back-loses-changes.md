@@ -14,5 +14,7 @@ A revoked token stayed revoked.
 **Cost.** Four bytes for each such entry, and a line in the audit log of 0.4.0 that says that nothing was revoked again.
 
 **What is left.** A revival of retired sensors makes a version of the catalog that 0.4.0 cannot make, so it cannot be passed over. Nor can [a change that it would make otherwise](upgrade-made-old-changes-by-new-rules.md).
+[A review](../runs/review-of-editions.md) showed that this is not rare: it takes only a preset that is applied again, or any renamed column, and later tokens are lost too. Both kept later changes before entries were marked, though a preset's messages were dropped.
+Two remedies have not been tried: to mark a rename only if the two editions give different catalogs, and to store a preset's new keys after the entry's end. The known issue's test shows only a revival; `edition_tests.rs` shows that 0.4.0 cannot read the others.
 
 **Tests.** `release_0_4_reads_past_the_entries_that_it_does_not_know` and `known_issue_going_back_to_0_4_loses_the_changes_after_a_revival` decode by the shapes of 0.4.0, and run no program of it.

@@ -28,12 +28,20 @@ pub struct Definition {
 
 impl Definition {
     /// Without the keys that that release refuses, which are all that its presets lack.
+    ///
+    /// They are cut out of the text, since to parse a number and write it again can change its last digit.
     pub fn as_in_release_0_4(&self) -> Definition {
-        let (name, mut mapping): (String, Mapping) =
+        let (_, mapping): (String, Mapping) =
             serde_json::from_str(&self.text).expect("it was checked when it was defined");
-        (mapping.unless, mapping.ignore_tags) = Default::default();
-        mapping.codec.iter_mut().for_each(|codec| codec.count = None);
-        let text = serde_json::to_string(&(name, mapping)).expect("a mapping can be serialised");
+        let mut text = self.text.to_string();
+        // These come last. One of the `words` may have such a name, but is followed by a number.
+        let last_keys = [r#","unless":{"#, r#","ignore_tags":""#, r#","ignore_tags":["#];
+        if let Some(start) = last_keys.iter().filter_map(|key| text.find(key)).min() {
+            text.replace_range(start.., "}]");
+        }
+        if let Some(count) = mapping.codec.and_then(|codec| codec.count) {
+            text = text.replace(&format!(r#","count":{}"#, serde_json::json!(count)), "");
+        }
         Definition { text: text.into(), ..self.clone() }
     }
 }

@@ -22,6 +22,11 @@ impl Act {
 }
 
 impl Entry {
+    /// Whether that release cannot decode it.
+    pub fn stops_release_0_4(&self) -> bool {
+        self.rests_on_edition || matches!(self.act, Act::Revived { .. })
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         let Entry { version, time, who, branch, act, rests_on_edition } = self;
         let bytes = match act.is_passed_over_by_release_0_4() {

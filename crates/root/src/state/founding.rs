@@ -164,12 +164,16 @@ mod tests {
 
     /// The roots of a network with two hubs, of which the second is never heard.
     fn founded_with_two_hubs(time: Time) -> State {
+        found_with_two_hubs(State::default(), time)
+    }
+
+    fn found_with_two_hubs(mut state: State, time: Time) -> State {
         let fleet = Fleet {
             hubs: ["h", "away"].map(|name| FleetHub { name: name.into(), address: None }).into(),
             depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
             ..Fleet::default()
         };
-        let (mut state, catalog) = (State::default(), Catalog::found(&fleet, &Default::default()).unwrap().into());
+        let catalog = Catalog::found(&fleet, &Default::default()).unwrap().into();
         state.apply(Command::Found { catalog, tuning: Tuning::default(), admin: [0; 32], time });
         state
     }
@@ -198,7 +202,11 @@ mod tests {
     #[test]
     #[should_panic(expected = "its copies need a signature")]
     fn known_issue_roots_that_are_founded_anew_on_a_history_of_0_4_disown_its_copies() {
-        assert!(unsigned_to_if_founded_anew(&founded_with_two_hubs(1)).is_some(), "its copies need a signature");
+        let of_this_release = unsigned_to_if_founded_anew(&founded_with_two_hubs(1));
+        assert_eq!(of_this_release, None, "a hub's forgeries would pass");
+        let mut old = State::default();
+        old.act_as_release_0_4();
+        assert!(unsigned_to_if_founded_anew(&found_with_two_hubs(old, 1)).is_some(), "its copies need a signature");
     }
 
     #[test]

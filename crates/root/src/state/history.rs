@@ -100,7 +100,9 @@ impl State {
             self.history.unhurried = 0;
             // Where there was one more entry, there may be others.
             self.bar_changes();
-            match is_last.then(|| self.history().entries().next_back().flatten()) {
+            // The log of release 0.4.0 also has the blocks that it was offered and could not read.
+            let is_read = |entry: &Entry| !(self.is_as_release_0_4 && entry.stops_release_0_4());
+            match is_last.then(|| self.history().entries().next_back().flatten().filter(is_read)) {
                 Some(Some(entry)) => self.replay(entry),
                 Some(None) => {
                     let count = self.history().blocks().len();
