@@ -187,6 +187,11 @@ impl Placement {
 }
 
 impl State {
+    /// Whether a depot's request for a place stands at a hub that is up.
+    pub(super) fn asks_at_a_live_hub(&self, depot: DepotId) -> bool {
+        self.placement.of(depot).any(|(hub, link)| link.standby.request.is_some() && self.hubs[hub as usize].is_up())
+    }
+
     pub(super) fn hear_presence(&mut self, hub: HubId, changes: Vec<Presence>) {
         let (mut unknown, mut changed) = (Vec::new(), Vec::new());
         let (mut changes, asked_at) = (changes.into_iter().peekable(), self.witnessed_at(hub));
