@@ -69,6 +69,17 @@ fn known_issue_a_restore_dates_a_clones_readings_inside_coverage_that_was_publis
     assert_readings_count_after_an_idle_clones_coverage(true);
 }
 
+#[test]
+#[should_panic(expected = "a restore moved the version back")]
+fn known_issue_a_restore_moves_the_version_back() {
+    let mut world = running(plan());
+    after(&mut world, Action::BackupRoots, 300_000);
+    let (version, covered_to) = (world.control.state.version(), source(&mut world).covered_to);
+    after(&mut world, Action::RestoreRoots, 40_000);
+    assert!(source(&mut world).covered_to > covered_to);
+    assert!(world.control.state.version() >= version, "a restore moved the version back");
+}
+
 /// The hub's disk is full, so only the depot can supply the archive.
 #[test]
 fn a_backup_fills_a_hole_that_damage_left_in_the_archive() {
