@@ -6,6 +6,6 @@ It is [open](../../docs/known-issues/wrong/a-restore-moves-the-version-back.md),
 
 **Cause.** `version` is a counter in the roots' state, so a backup has an old one, and no hub or depot is told it.
 
-**To try.** Start restored roots from their `restore_id`, which is a time in milliseconds and only grows. That needs a limit on how fast the counter can run, and the simulator's judge must stop starting afresh at a restore.
+**To try.** Start restored roots from their `restore_id`, which is a time in milliseconds and only grows. That needs a limit on how fast the counter can run.
 
 **Test.** `known_issue_a_restore_moves_the_version_back`.
