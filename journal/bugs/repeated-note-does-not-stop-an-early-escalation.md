@@ -10,4 +10,5 @@ It is [open](../../docs/known-issues/wrong/a-repeated-note-does-not-stop-an-earl
 
 **Options.** To believe every repeat would let a retry cancel a page that nobody was sent. To hold the escalation until the first alert counts as paged would make it later than was asked.
 
-**Test.** None shows the escalation. `a_repeated_note_outlives_a_restore_but_still_stops_no_page_that_has_not_been_sent` has the rule that causes it.
+**Test.** `known_issue_a_repeated_note_does_not_stop_an_early_escalation` shows that the page is not taken, which is what an escalation goes by. It runs no pager.
+`a_repeated_note_outlives_a_restore_but_still_stops_no_page_that_has_not_been_sent` has the rule that causes it.

@@ -4,8 +4,10 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use tiertrack_query::{Profile, Reading, Time};
+use tiertrack_root::Acknowledgement;
 
 use super::fixtures::{COLD, CUT, MEND, START, WARM, WIPE, hushed, now, plan, play};
+use super::on_site::at_depot;
 use crate::action::Action;
 use crate::clock::HOUR;
 use crate::excursions::Rule;
@@ -250,4 +252,36 @@ fn known_issue_a_defrost_sounds_the_siren_of_a_depot_that_booted_with_a_slow_clo
         world.run_for(1000).unwrap();
         assert!(world.sites[1].listing().unwrap().excursions().all(|it| it.is_explained), "the siren has sounded");
     }
+}
+
+/// A cut-off depot restarts with its clock ahead by `lead`, which dates its readings and a note. The unit stays warm, and its grace ends at 40 s.
+fn is_taken_by_a_note_after_a_defrost(lead: Time, written_at: Time) -> bool {
+    let (mut world, story) = (fridge(), Story { warm: 10..100, heard_until: 100, ..DEFROST });
+    world.control.shift.is_away = true;
+    world.run_for(10_000).unwrap();
+    play(&mut world, &[(CUT, 1000), (Action::Reboot { depot: 1, error: lead }, 2000)]);
+    let began_at = now(&world) + lead;
+    let given = Acknowledgement { by: "day-shift".into(), at: began_at + 1000 * written_at, note: "mine".into() };
+    for second in 0..story.warm.end {
+        world.send(1, &story.readings(began_at, second)).unwrap();
+        if second == written_at {
+            let shown = at_depot(&world).remove(0);
+            assert!(!shown.is_explained);
+            world.sites[1].write_note(&shown.id, &given).unwrap();
+        }
+        world.run_for(1000).unwrap();
+    }
+    play(&mut world, &[(MEND, 90_000)]);
+    let pages = world.control.state.pages();
+    let (id, _, page) = pages.owed(now(&world)).next().unwrap();
+    assert!(pages.record.get(id).unwrap().notes().any(|it| *it == given));
+    page.is_taken
+}
+
+#[test]
+#[should_panic(expected = "the note does not count")]
+fn known_issue_a_fast_clocks_note_just_after_a_defrost_does_not_count() {
+    assert!(is_taken_by_a_note_after_a_defrost(0, 50));
+    assert!(is_taken_by_a_note_after_a_defrost(40_000, 90));
+    assert!(is_taken_by_a_note_after_a_defrost(40_000, 50), "the note does not count");
 }

@@ -656,3 +656,24 @@ fn known_issue_restored_roots_drop_a_window_that_a_page_rests_on() {
     let owed = owed_after_restore(&state, &[event(40, Stage::Confirmed(at(35)))], true);
     assert!(!owed[0].1.is_taken, "its note counts");
 }
+
+/// An open excursion is escalated unless its page is held or taken. Here the page that follows the maintenance does not yet count as sent.
+#[test]
+#[should_panic(expected = "it is left to escalate")]
+fn known_issue_a_repeated_note_does_not_stop_an_early_escalation() {
+    let stops_escalation = |words: &str| {
+        let (mut state, id) = (founded(), ExcursionId { start: at(10), depot: 0, sensor: 0, rule: 0 });
+        let note =
+            |words: &str, second| Change::Acknowledge { ids: vec![id], note: words.into(), seen_at: Some(at(second)) };
+        report(&mut state, 0, 15, &[event(15, Stage::Confirmed(at(10)))]);
+        change(&mut state, 20, note("mine", 20));
+        change(&mut state, 30, window(30..50));
+        state.review_notes(at(51));
+        change(&mut state, 55, note(words, 55));
+        let page = state.pages().owed(at(60)).map(|it| it.2).next().unwrap();
+        assert_eq!((page.since, page.is_held, state.excursions.unacknowledged()), (at(50), false, 0));
+        page.is_taken
+    };
+    assert!(stops_escalation("still mine"));
+    assert!(stops_escalation("mine"), "it is left to escalate");
+}

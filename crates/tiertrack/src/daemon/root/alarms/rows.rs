@@ -575,6 +575,14 @@ mod tests {
     /// How many critical alarms a sliding maximum of 9 has had after some rounds, and whether one stands. Each round is the time at which it
     /// began, the limits, and whether its page shows that the last sensor left at 20 s.
     fn alarms_around_leaving(rounds: &[(Time, Alarm, bool)]) -> (usize, bool) {
+        alarms_around_leaving_with(rounds, |_, _| {})
+    }
+
+    /// `meanwhile` follows each round.
+    fn alarms_around_leaving_with(
+        rounds: &[(Time, Alarm, bool)],
+        meanwhile: impl Fn(Time, &mut AlarmRecord),
+    ) -> (usize, bool) {
         let rows = [row(9, 9, json!({"window": 0}))];
         let answer = &serde_json::from_value(json!({"query": "q", "id": 1, "since": null, "rows": rows})).unwrap();
         let rule = Rule { fold: Fold::Max, scale: Scale::Flat, every: None };
@@ -596,6 +604,7 @@ mod tests {
             raised += verdicts.raise.iter().filter(|it| matches!(it.0, Trouble::Breached(_))).count();
             let paged = record.alerts().map(|(trouble, it)| (trouble.clone(), it.alert.noticed_at)).collect();
             record.apply(Verdicts { paged, ..verdicts });
+            meanwhile(time, &mut record);
         }
         (raised, record.latest.values().any(Episode::stands))
     }
@@ -610,6 +619,27 @@ mod tests {
     fn a_row_that_slides_for_longer_than_an_alarm_is_remembered_raises_none_again() {
         let rounds = [10_000, 21_000, 2 * ALARM_MEMORY, 3 * ALARM_MEMORY].map(|time| (time, ABOVE, time > 10_000));
         assert_eq!(alarms_around_leaving(&rounds), (1, false));
+    }
+
+    #[test]
+    #[should_panic(expected = "it is raised again")]
+    fn known_issue_a_breach_of_a_group_that_has_left_pages_again_once_it_is_forgotten() {
+        let rounds = [10_000, 21_000, 2 * ALARM_MEMORY, 3 * ALARM_MEMORY].map(|time| (time, ABOVE, time > 10_000));
+        let raised_among = |others: usize| {
+            let meanwhile = |time: Time, record: &mut AlarmRecord| {
+                for time in (time..).step_by(10).take(if time == 2 * ALARM_MEMORY { others } else { 0 }) {
+                    let stale = Trouble::Stale("d".into());
+                    record.apply(Verdicts { time, raise: vec![(stale.clone(), String::new())], ..Verdicts::default() });
+                    let ids =
+                        Vec::from_iter(record.alerts().map(|(trouble, it)| (trouble.clone(), it.alert.noticed_at)));
+                    let (paged, ended, clear) = (ids.clone(), ids, vec![stale]);
+                    record.apply(Verdicts { time: time + 5, paged, ended, clear, ..Verdicts::default() });
+                }
+            };
+            alarms_around_leaving_with(&rounds, meanwhile).0
+        };
+        assert_eq!(raised_among(99_990), 1);
+        assert_eq!(raised_among(100_000), 1, "it is raised again");
     }
 
     #[test]
