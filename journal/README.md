@@ -316,6 +316,8 @@ These are records and not decisions. They include the runs that failed, and "now
 - [The first fixes for 0.5, and their second readings](runs/first-fixes-of-0.5.md)
 - [The fixes of 0.5 that changed the protocol](runs/protocol-fixes-of-0.5.md)
 - [Fixes of histories, labels and starvation for 0.5](runs/later-fixes-of-0.5.md)
+- [The last fixes of 0.5, and the regressions that they brought](runs/last-fixes-of-0.5.md)
+- [The last check of 0.5](runs/last-check-of-0.5.md)
 - [A review of upgrades and going back](runs/review-of-going-back.md), and [one of its fixes](runs/review-of-editions.md)
 
 ## Terms
