@@ -12,6 +12,6 @@ If the archive lacks some of it, as it does of any open one, no later era may ha
 Eras alone would not do. A depot may hear of a relabel late, a logger may upload after one, and the archive may lack the newest.
 
 **Cost.** One more read of the archive, and perhaps a request, for each such excursion. Its values are still only the section's, and a spell of rejected readings that reaches beyond the period still has none.
-For an open excursion, a handover and a handover back would both be missed if the archive had neither yet.
+Notes are also withheld until the archive reaches past the newest, since [a handover and back would be missed](report-quoted-a-passing-owners-note.md).
 
 **Tests.** `a_report_quotes_a_customers_own_note_on_an_excursion_that_reaches_beyond_its_period`, and `a_report_quotes_no_note_of_an_excursion_that_may_be_anothers_beyond_its_period` against going too far.

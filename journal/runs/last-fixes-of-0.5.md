@@ -29,8 +29,9 @@ Leads that nobody followed up:
 | [Upgrades](review-of-editions.md) | 3 | Two were mended. Going back still stops at a renamed column or a preset. That fix stays, since wrong rows were worse |
 | [Alarms](review-of-alarms.md) | 3 false pages | Mended |
 | [Revivals and reports](review-of-revivals.md) | 1 | Mended |
+| [Those mends](review-of-the-last-mends.md), in 15 minutes | 1, and a lead | Both were mended, with no further review |
 
-So about 25 fixes brought 11 regressions, and the full CI had passed with all of them in. Each was found within half an hour by a reader who had not written the fix.
+So about 25 fixes brought 11 regressions, with all of which the full CI passed, and their mends brought one more. Each was found within half an hour by a reader who had not written the fix.
 
 ## What went wrong in the work
 

@@ -88,8 +88,8 @@ impl State {
         // A quiet depot rests again once it has reported its retirement.
         let wait = if self.has_heard_of_retirement(id) { ARREARS_WAIT + self.leeway(id) } else { ARREARS_WAIT };
         let is_recent = depot.arrears.is_some_and(|arrears| self.now - arrears.heard.0 < wait);
-        // A hub names a request only once, and letting the depot go would drop it.
-        let is_asking = || self.asks_at_a_live_hub(id) && !self.is_as_release_0_4;
+        // A hub names a request only once, and letting the depot go would drop it. One with a last report is placed only after that.
+        let is_asking = || self.asks_at_a_live_hub(id) && !self.has_last_report(id) && !self.is_as_release_0_4;
         self.is_gathering()
             || self.catch_up.left_out.contains(&id)
             || (self.owes(id) && (is_recent || self.is_staging_for(id) || is_asking()))

@@ -100,6 +100,9 @@ fn a_report_quotes_no_note_of_an_excursion_that_may_be_anothers_beyond_its_perio
     assert!(!quotes(&past, "acme", 0..2, open_since(1), "acme"), "it has been another's in between");
     assert!(!quotes(&past, "bulk", 6..8, excursion(3..7), "bulk"));
     assert!(!quotes(&past, "bulk", 0..7, open_since(5), "next"), "the archive has yet to hear of a handover");
+    let mut noted_lately = open_since(5);
+    noted_lately["acknowledgements"][0]["at"] = hour(9).into();
+    assert!(!quotes(&past, "bulk", 0..7, noted_lately, "bulk"), "it may have been handed over and back since");
 
     for is_archived in [true, false] {
         let mut past = Past::new(ACME);

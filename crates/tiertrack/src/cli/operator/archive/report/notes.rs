@@ -51,11 +51,14 @@ impl Sources<'_> {
         }
         let doubts = selection.doubts(name);
         let unread = Ranges::of(start, end).within(&doubts.missing.union(&doubts.lost));
-        if !began_as_ours || unread.is_empty() && end <= selection.date_of_reach(name, &doubts) {
+        let reach = selection.date_of_reach(name, &doubts);
+        if !began_as_ours || unread.is_empty() && end <= reach {
             return Ok(began_as_ours);
         }
         // What the archive lacks may be a later owner's, and it may have yet to hear of that owner.
-        if life.had_other_labels(self.subject, start..Time::MAX) {
+        // Nor can the root tell of one who had it only for a while, and wrote a note then.
+        let has_later_note = excursion.acknowledgements.iter().any(|it| it.at > reach);
+        if has_later_note || life.had_other_labels(self.subject, start..Time::MAX) {
             return Ok(false);
         }
         let mut reply = tokio::task::block_in_place(|| root.get(&format!("/api/v1/sensors?sensor={}", escape(name))))?;
