@@ -1,6 +1,6 @@
 # The last check of 0.5
 
-All of this is of 030f773b, and was run by someone who did not write the code. Every run is listed. **The check did not pass.**
+All of this is of 030f773b, and was run by someone who did not write the code. [A few mends](last-fixes-of-0.5.md#reviews) and one fix came after it. Every run is listed. **The check did not pass.**
 It found one wrong answer that no known issue named, and restored roots that were silent for most of the long run. [The seeds](seeds-of-0.5.md) are recorded apart.
 
 ## The outside check
@@ -11,7 +11,7 @@ These ran one after another, with `--seconds 120` and every kind of fault, in a 
 |---|---|---|
 | 8101 | `count` 6, `silent` 30, `bound` 136, `ranking` 6, `listed` 3 | The new bug, below |
 | 8102 | `count` 7, `silent` 25, `bound` 164, `ranking` 7 | The same |
-| | `forward` 1 | `version` fell from 779 to 686 at a restore. [The guide](../../docs/control-room.md#backups) allows that, and the judge does not |
+| | `forward` 1 | `version` fell from 779 to 686 at a restore. [The guide](../../docs/control-room.md#backups) allows that, and the third promise does not, so it is [listed](../bugs/restore-moves-the-version-back.md) |
 | 8103 | Nothing | |
 | 8104 | `labels` 1 | Beside a clone, a receipt had fleet 3 and the record 5, with the same labels. That is [a known issue](../../docs/known-issues/wrong/record-can-name-another-fleet-than-an-old-images-receipt.md) |
 
@@ -65,7 +65,21 @@ The second had first claim on its cores, and no packet was a second late. **The 
 
 At one look, 39 hubs were throttled, and 31 depots were waiting for hubs or for the archive, which was away. Why the three took over 13 minutes was not traced.
 
-**There is no verdict yet.** It was still closing 220 s after the faults ended, and a close of over 95 s spoils a run. So it does not show that the answers were right, or that no reading was lost or doubled.
+**It failed, with 9,465 violations.** The lab counted 110,802,088 readings, and as many in the archive, so the 44 of the earlier run did not recur. Time was waived for 86%, recovery's p99 was 194 s, and the worst minute was 1.81%.
+
+| Hidden staleness | Bounds | Excursions | Wrongly stale | Counts | Progress | Resets | Archive |
+|---|---|---|---|---|---|---|---|
+| 4,323 | 4,321 | 357 | 341 | 70 | 26 | 25 | 2 |
+
+Only the first few of each kind were read, and none was traced.
+
+- Those of staleness, counts and bounds that name a depot are nearly all of d0310 and d1393. Both were put back to an old copy in the first three minutes, and the checker's count for each stops there, while the roots' goes on.
+  That is [how the earlier run looked](long-harsh-runs-of-0.4.md), where the checker lacked their logs. So it may still do so without refusing the record.
+- d0168 lacks 88 readings. They begin 6 s before it was cut off, and its disk was wiped while it was cut off. Whether any other copy existed was not looked into.
+- The excursions are of d1050 and d0025, and the resets of d1208. d1118 was archived 126 s behind.
+- No closing list of excursions came, and one root never came back. The close took far longer than the 95 s that a run allows.
+
+So this run does not show that the answers were right.
 
 ## A fresh clone
 
@@ -87,15 +101,4 @@ These tests are under `crates/tiertrack/tests/system/releases`, and use files th
 
 ## The changelog's upgrade steps
 
-The guides' changes since 37940610 were read against the table. Its heading is still "Unreleased". It lacks these, though the lists of fixes below it mention most:
-
-| If you | Then |
-|---|---|
-| Meter depots' links | Allow about 40 B/s more, which is 110 MB a month |
-| Archive to S3 | The store must show a write at once and support ListObjectsV2. Requests cost half as much again |
-| Read the archive with `--ca` and no root | Give `--believe-unsigned-to` for what 0.4.0 stored |
-| Replace the authority | Keep the old `ca.pem` |
-| Route alerts by name or severity | `TiertrackCoverageAwaited` is new, and `TiertrackCatalogAwaited` is now critical, after 20 s |
-| Leave a dead hub in the fleet | A depot that lacks its log now waits for it, until `catalog give-up` |
-| Have a broker without MQTT 5, and filters that overlap | The depot may subscribe to `#`, so the broker needs room for that queue |
-| Have small disks at depots | Allow 64 MiB for kept messages |
+The guides' changes since 37940610 were read against the table. It lacked eight steps, which it now has. Its heading stays "Unreleased".
