@@ -67,6 +67,7 @@ mod stale_after;
 mod stays;
 mod stored;
 mod unless;
+mod utc;
 mod warnings;
 mod zone;
 
@@ -113,6 +114,7 @@ pub use span::*;
 pub use stale_after::*;
 pub use stays::*;
 pub use unless::*;
+pub use utc::{Rfc3339, rfc3339};
 pub use zone::{LAST_TIME, Zone};
 
 /// Unix milliseconds.

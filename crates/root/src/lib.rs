@@ -17,10 +17,12 @@
 //! | `state` | Every root, identically | All that is replicated. Only [`State::apply`] changes it |
 //! | `links` | Every root, differently | Its own connections to hubs |
 //! | `leader` | The leader alone | Ordering events, keeping time, and noticing a silent root |
+//! | `alarms` | The leader alone | Judging answers and nodes, and proposing alarms |
 //! | `read` | Any root that is asked | Answers for operators. It never changes the state |
 //! | `clock` | Every root, differently | The network's time, and whose clocks decide it |
 //! | `solo` | Tests and measurements | All of these as one root, without replication |
 
+pub mod alarms;
 mod clock;
 mod command;
 mod leader;

@@ -1,25 +1,8 @@
 //! Times as text, in UTC unless a zone is given.
 
-use std::fmt;
-use std::time::{Duration, UNIX_EPOCH};
-
 use tiertrack_protocol::clock::YEAR_2000;
-use tiertrack_query::{LAST_TIME, Time, Zone};
-
-/// Such as `2027-01-04T09:30:00.000Z`.
-pub fn rfc3339(time: Time) -> String {
-    Rfc3339(time).to_string()
-}
-
-/// The same, for writing many times without making a string of each.
-pub struct Rfc3339(pub Time);
-
-impl fmt::Display for Rfc3339 {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let since = Duration::from_millis(self.0.clamp(0, LAST_TIME).cast_unsigned());
-        humantime::format_rfc3339_millis(UNIX_EPOCH + since).fmt(formatter)
-    }
-}
+pub use tiertrack_query::{Rfc3339, rfc3339};
+use tiertrack_query::{Time, Zone};
 
 /// Such as `2027-01-04T01:30:00.000-08:00`.
 pub fn in_zone(time: Time, zone: Zone) -> String {

@@ -24,7 +24,7 @@ const HISTORY_ENTRIES: usize = 100_000;
 
 /// What an alarm is about. The gravest sorts first.
 ///
-/// A new kind needs a variant here, a line in [`Trouble::describe`], and a sign in the daemon's `alarms::signs`.
+/// A new kind needs a variant here, a line in [`Trouble::describe`], and a sign in [`crate::alarms`].
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Trouble {
     /// The whole of the row's interval is past its limit.

@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tiertrack_query::{Millis, Time};
-
-use super::signs::{Sign, cause};
+use tiertrack_root::alarms::{Sign, cause};
 
 /// Several elections' time, and longer than an Alertmanager takes to restart.
 pub const FAILING_FOR: Duration = Duration::from_secs(15);

@@ -1,35 +1,25 @@
-//! Alarms: the leader judges the answers, commits what it finds, and only then is anyone told.
+//! Alarms: the leader [judges](tiertrack_root::alarms) the answers, commits what it finds, and only then is anyone told.
 //!
 //! ```text
-//! answers -> signs -> judge -> Command::Alarms -> replicated state -> the API, and each Alertmanager
+//! Judge -> Command::Alarms -> replicated state -> the API, and each Alertmanager
 //! ```
-//!
-//! A new leader inherits every standing alarm, every window that has yet to be judged, every alert that has yet to page,
-//! and how long the judge has been waiting.
 
 mod alertmanager;
-mod clocks;
 mod contact;
-mod copies;
 mod excursion_alerts;
 mod health;
-mod history;
-mod judge;
 mod leftovers;
-mod losses;
 mod pager;
-mod round;
-mod rows;
-mod signs;
 
 use std::time::{Duration, Instant};
 
-use tiertrack_root::Command;
+use tiertrack_query::{Millis, Time};
+use tiertrack_root::alarms::{Judge, StateAccess, Surroundings};
+use tiertrack_root::{Command, ReadSnapshot, Selection, SelectionError, State};
 use tokio::time::sleep;
 
 pub(super) use self::alertmanager::Alertmanager;
 pub(super) use self::health::Health;
-use self::judge::Judge;
 pub(super) use self::pager::{Pager, parse_page_url};
 use super::Root;
 use crate::http::ApiError;
@@ -55,12 +45,43 @@ pub(super) async fn watch(root: Root) {
 
 async fn review(root: &Root, mut judge: Judge) -> Result<Judge, ApiError> {
     root.be_sure().await?;
-    let reader = root.clone();
+    let leader = Leader(root.clone());
     // A panic is reported like any other failure, and does not end the watch.
-    let round = tokio::task::spawn_blocking(move || round::judge(&reader, &mut judge).map(|found| (found, judge)));
+    let round =
+        tokio::task::spawn_blocking(move || judge.round(&leader, &leader.surroundings()).map(|found| (found, judge)));
     let (verdicts, judge) = round.await.map_err(ApiError::internal)?.map_err(ApiError::internal)?;
     if !verdicts.is_empty() {
         root.commit(Command::Alarms(verdicts)).await?;
     }
     Ok(judge)
+}
+
+/// The root as its judge sees it. Every call blocks.
+struct Leader(Root);
+
+impl Leader {
+    fn surroundings(&self) -> Surroundings {
+        let (root, keeper) = (&self.0, self.0.clock.lock().clone());
+        Surroundings {
+            name: root.name.to_string(),
+            roots: root.group.troubles(),
+            clocks: self.read(|state| state.judge_clocks(crate::clock::now(), &keeper)),
+            certificate_warning: root.registrar.warning().as_millis() as Millis,
+            undelivered: root.alarm_health.delivery_sign(&root.name, root.time()),
+        }
+    }
+}
+
+impl StateAccess for Leader {
+    fn read<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        self.0.group.read(|state| look(&state.0))
+    }
+
+    fn snapshot(&self, state: &State, selection: &Selection) -> Result<ReadSnapshot, SelectionError> {
+        self.0.read_snapshot(state, selection)
+    }
+
+    fn time(&self) -> Time {
+        self.0.time()
+    }
 }

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use serde::Serialize;
 use tiertrack_root::Change;
+use tiertrack_root::alarms::STOP_WAITING;
 use utoipa::ToSchema;
 
 use super::{Admin, Refusal};
@@ -12,7 +13,6 @@ use crate::http::ApiError;
 
 /// What `/-/ready` adds meanwhile.
 pub(crate) const CATCHING_UP: &str = "answers are waiting for depots to catch up";
-pub(crate) const STOP_WAITING: &str = "tiertrack migrate --call-it-a-restore";
 /// Enough for a hub's worth of depots, and still a line that can be read.
 const MOST_NAMED: usize = 50;
 

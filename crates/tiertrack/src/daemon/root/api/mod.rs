@@ -36,7 +36,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use self::auth::{Admin, Responder, ScopedViewer, Viewer};
-pub(crate) use self::migration::{CATCHING_UP, STOP_WAITING};
+pub(crate) use self::migration::CATCHING_UP;
 use super::Root;
 use super::memory::Lease;
 use crate::http::ApiError;

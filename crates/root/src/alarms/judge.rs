@@ -7,10 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_query::{Millis, Time};
-use tiertrack_root::{Account, AlarmRecord, Cause, Subject, Trouble, Verdicts};
 
 use super::rows::is_above;
 use super::signs::{Sign, Signs};
+use crate::{Account, AlarmRecord, Cause, Subject, Trouble, Verdicts};
 
 /// Longer than the 3 s after which a depot lists a sensor as silent. It also keeps an alarm from flapping.
 const PROOF: Millis = 5000;
@@ -42,7 +42,7 @@ pub struct Judge {
 }
 
 impl Judge {
-    pub fn weigh(&mut self, record: &AlarmRecord, Signs { time, mut of, waiting }: Signs) -> Verdicts {
+    pub(super) fn weigh(&mut self, record: &AlarmRecord, Signs { time, mut of, waiting }: Signs) -> Verdicts {
         let mut before = std::mem::replace(self, Judge { time: Some(time), ..Judge::default() });
         if before.time.is_none() {
             before.waits = record.waits.iter().map(|(trouble, &waited)| (trouble.clone(), (waited, false))).collect();
@@ -142,9 +142,9 @@ impl Judge {
 #[cfg(test)]
 mod tests {
     use tiertrack_protocol::answers::Answers;
-    use tiertrack_root::{Breach, Episode, RowName};
 
     use super::*;
+    use crate::{Breach, Episode, RowName};
 
     fn present(patience: Millis) -> Option<Sign> {
         Some(Sign::Present { reason: String::new(), patience })

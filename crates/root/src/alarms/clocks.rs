@@ -2,20 +2,18 @@
 
 use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Millis, Time};
-use tiertrack_root::{ClockVerdict, Trouble};
 
+use super::Surroundings;
 use super::signs::Sign;
-use crate::daemon::root::Root;
+use crate::{ClockVerdict, Trouble};
 
 /// Longer than a step of the time takes to reach every depot, and their reports to come back.
 const WRONG_FOR: Millis = 15_000;
 
-pub(super) fn signs(root: &Root, time: Time) -> impl Iterator<Item = (Trouble, Sign)> + use<> {
-    let keeper = root.clock.lock().clone();
-    let clocks = root.group.read(|state| state.0.judge_clocks(crate::clock::now(), &keeper));
+pub(super) fn signs(around: &Surroundings, time: Time) -> impl Iterator<Item = (Trouble, Sign)> {
     // A root that is out of touch may still have the clock that it had.
-    let absent = root.group.troubles().into_keys().map(|name| (Trouble::RootClock(name), Sign::Unknown));
-    absent.chain(clocks.into_iter().map(move |(trouble, verdict)| (trouble, sign(verdict, time))))
+    let absent = around.roots.keys().map(|name| (Trouble::RootClock(name.clone()), Sign::Unknown));
+    absent.chain(around.clocks.iter().map(move |(trouble, verdict)| (trouble.clone(), sign(*verdict, time))))
 }
 
 fn sign(verdict: ClockVerdict, time: Time) -> Sign {

@@ -5,17 +5,14 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
-use std::time::Duration;
 
 use tiertrack_protocol::answers::{Answers, HubStatus, Source};
+use tiertrack_protocol::enrolment::NodeFacts;
 use tiertrack_protocol::rejections::Reason;
-use tiertrack_query::{Millis, Time};
-use tiertrack_root::{Cause, State, Trouble};
+use tiertrack_query::{Millis, Time, rfc3339};
 
 use super::losses::{damage, hole, loss, stranding};
-use crate::daemon::root::api::nodes::ListedNode;
-use crate::pki::Role;
-use crate::utc::rfc3339;
+use crate::{Cause, State, Trouble};
 
 /// Every depot is stale for a moment after an election, and that should page nobody.
 const STALE_FOR: Millis = 5000;
@@ -159,8 +156,8 @@ impl Signs {
     }
 
     /// Adds each root, with what is wrong with it if anything is.
-    pub fn with_roots(mut self, roots: BTreeMap<String, Option<String>>) -> Self {
-        for (root, fault) in roots {
+    pub fn with_roots(mut self, roots: &BTreeMap<String, Option<String>>) -> Self {
+        for (root, fault) in roots.clone() {
             let sign =
                 fault.map_or(Sign::Absent(self.time), |reason| Sign::Present { reason, patience: ROOT_FAULT_FOR });
             self.of.insert(Trouble::RootFault(root), sign);
@@ -169,21 +166,24 @@ impl Signs {
     }
 }
 
-/// Of each node whose certificate is known. One that ends within `warning` should have been renewed long ago.
-pub fn certificates(nodes: Vec<ListedNode>, warning: Duration, now: Time) -> impl Iterator<Item = (Trouble, Sign)> {
-    nodes.into_iter().filter_map(move |ListedNode { name, role, certificate_expires_at, .. }| {
-        let end = certificate_expires_at?;
-        let trouble = match role {
-            Role::Root => Trouble::RootExpiring(name),
-            Role::Hub => Trouble::HubExpiring(name),
-            Role::Depot => Trouble::DepotExpiring(name),
-        };
-        let sign = match end - now < warning.as_millis() as Millis {
-            true => Sign::Present { reason: format!("it is valid until {}", rfc3339(end)), patience: STALE_FOR },
-            false => Sign::Absent(now),
-        };
-        Some((trouble, sign))
-    })
+/// When the certificate ends of each working node that has been seen.
+pub fn certificate_ends<'a>(state: &State, roots: impl Iterator<Item = &'a String>) -> Vec<(Trouble, Time)> {
+    let end = |trouble: fn(String) -> Trouble, name: &String, facts: Option<&NodeFacts>| {
+        Some((trouble(name.clone()), facts?.expires * 1000))
+    };
+    let hubs = (0..).zip(&state.catalog().hubs).filter(|(_, hub)| !hub.retired);
+    let depots = (0..).zip(&state.catalog().depots).filter(|(_, depot)| depot.retired_at.is_none());
+    let roots = roots.filter_map(|name| end(Trouble::RootExpiring, name, state.root_facts(name)));
+    let hubs = hubs.filter_map(|(id, hub)| end(Trouble::HubExpiring, &hub.name, state.hub_facts(id)));
+    let depots = depots.filter_map(|(id, depot)| end(Trouble::DepotExpiring, &depot.name, state.depot_facts(id)));
+    roots.chain(hubs).chain(depots).collect()
+}
+
+pub fn expiry(end: Time, warning: Millis, now: Time) -> Sign {
+    match end - now < warning {
+        true => Sign::Present { reason: format!("it is valid until {}", rfc3339(end)), patience: STALE_FOR },
+        false => Sign::Absent(now),
+    }
 }
 
 pub fn unlisted(state: &State) -> Vec<(Trouble, Sign)> {

@@ -2,11 +2,10 @@
 
 use tiertrack_protocol::answers::{Source, Unarchived};
 use tiertrack_protocol::timing::LOSS_STANDS_FOR;
-use tiertrack_query::Time;
-use tiertrack_root::Cause;
+use tiertrack_query::{Time, rfc3339};
 
 use super::signs::{ARCHIVE_BEHIND_FOR, ARCHIVE_LAG, Sign, cause};
-use crate::utc::rfc3339;
+use crate::Cause;
 
 /// The count is the depot's own word, and must not take all the room for causes in a round. Past this, only a loss is news.
 const MOST_DAMAGED_FILES: u16 = 200;

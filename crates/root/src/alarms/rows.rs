@@ -12,11 +12,10 @@ use std::collections::BTreeMap;
 
 use rangemap::RangeSet;
 use tiertrack_protocol::answers::{Answer, Row};
-use tiertrack_query::{Alarm, Fold, Millis, Rule, Time};
-use tiertrack_root::{AlarmRecord, Breach, Episode, Lifetime, RowName, Side, Trouble, was_there};
+use tiertrack_query::{Alarm, Fold, Millis, Rule, Time, rfc3339};
 
 use super::signs::{STARTING_FOR, Sign, Signs};
-use crate::utc::rfc3339;
+use crate::{AlarmRecord, Breach, Episode, Lifetime, RowName, Side, Trouble, was_there};
 
 /// How long a breach must last if sources are stale, and their readings could undo it.
 const PARTIAL_FOR: Millis = 10_000;
@@ -329,9 +328,9 @@ fn plain(number: f64) -> String {
 mod tests {
     use serde_json::{Value, json};
     use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Scale};
-    use tiertrack_root::{ALARM_MEMORY, Verdicts};
 
     use super::*;
+    use crate::{ALARM_MEMORY, Verdicts};
 
     const ABOVE: Alarm = Alarm { above: Some(5.0), below: None };
     const BELOW: Alarm = Alarm { above: None, below: Some(5.0) };

@@ -4,15 +4,15 @@ use std::collections::{BTreeSet, HashSet};
 
 use tiertrack_protocol::retention::kept_for;
 use tiertrack_query::{Every, Millis, QueryId, Rule, Time};
-use tiertrack_root::{
-    AlarmRecord, Breach, MOST_ROWS, ReadSnapshot, Selection, SelectionError, State, Subject, Trouble, Verdicts,
-    WindowRun,
-};
 
 use super::judge::Judge;
 use super::rows::Table;
-use super::signs::{Sign, Signs, certificates};
-use crate::daemon::root::Root;
+use super::signs::{self, Sign, Signs};
+use super::{StateAccess, Surroundings, clocks, copies, history};
+use crate::{
+    AlarmRecord, Breach, MOST_ROWS, ReadSnapshot, Selection, SelectionError, State, Subject, Trouble, Verdicts,
+    WindowRun,
+};
 
 /// About 20 MB while they are judged.
 const PAGE_ROWS: usize = 100_000;
@@ -23,16 +23,23 @@ const OVERDUE_ROWS: usize = 500_000;
 /// A few hundred kB of each sort, well within one entry of the group's log. The rest are found again in the next round.
 const MOST_VERDICTS: usize = 2000;
 
-/// Blocks, and holds the state's lock only to copy each page.
-pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError> {
-    let (nodes, status, (copied, waits), record, queries, runs) = root.group.read(|state| {
-        let state = &state.0;
-        let watched = state.catalog().queries.iter().filter(|(_, query)| query.alarm.is_some());
-        let queries: Vec<_> = watched.map(|(&id, query)| (id, query.groups.len(), query.tumbles_every())).collect();
-        let nodes = look(root, state, &[], Selection::default());
+impl Judge {
+    /// Holds the state only to copy each page. Use a new judge after a round whose verdicts may not have been committed.
+    pub fn round(&mut self, root: &impl StateAccess, around: &Surroundings) -> Result<Verdicts, SelectionError> {
+        judge(root, around, self)
+    }
+}
+
+/// The signs of depots, hubs and roots, and the least coverage among the depots that are not stale.
+fn read_nodes(
+    root: &impl StateAccess,
+    around: &Surroundings,
+    record: &AlarmRecord,
+) -> Result<(Signs, Time), SelectionError> {
+    let (nodes, status, copied, waits) = root.read(|state| {
         let copied: Vec<_> = state.copied_depots().map(str::to_owned).collect();
         let waits: Vec<_> = state.awaited_depots().map(|(it, others)| (it.to_owned(), others.join(", "))).collect();
-        (nodes, state.status(), (copied, waits), state.alarm_record(), queries, state.unjudged_windows())
+        (look(root, state, &[], Selection::default()), state.status(), copied, waits)
     });
     let standing = record.latest.iter().filter(|(_, it)| it.stands() || it.awaits_proof());
     let alarmed = HashSet::<&str>::from_iter(standing.filter_map(|(trouble, _)| match trouble.describe().subject {
@@ -40,28 +47,39 @@ pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError>
         _ => None,
     }));
     let sources = nodes?.snapshot.sources().all();
+    let time = sources.time;
     let mut signs = Signs::read_beside(&sources, &status.hubs, |depot| alarmed.contains(depot))
         .with_copies(copied)
         .with_waits(waits)
-        .with_roots(root.group.troubles());
-    signs.of.extend(root.group.read(|state| super::history::signs(&state.0)));
+        .with_roots(&around.roots);
+    signs.of.extend(root.read(history::signs));
     let matters =
         |(trouble, sign): &(Trouble, Sign)| !matches!(sign, Sign::Absent(_)) || record.latest.contains_key(trouble);
-    signs.of.extend(root.group.read(|state| super::signs::unlisted(&state.0)));
-    signs.of.extend(root.group.read(|state| super::signs::awaited_holders(&state.0)));
-    root.group.read(|state| signs.explain_archive_lag(&state.0.hubs_awaited_for_archive()));
-    signs.of.extend(super::clocks::signs(root, signs.time).filter(matters));
-    signs.add_hub_copies(&sources, &status.hubs, &root.group.read(|state| super::copies::disk_faults(&state.0)));
-    let nodes = crate::daemon::root::api::nodes::listed(root);
-    signs.of.extend(certificates(nodes, root.registrar.warning(), signs.time).filter(matters));
+    signs.of.extend(root.read(signs::unlisted));
+    signs.of.extend(root.read(signs::awaited_holders));
+    root.read(|state| signs.explain_archive_lag(&state.hubs_awaited_for_archive()));
+    signs.of.extend(clocks::signs(around, time).filter(matters));
+    signs.add_hub_copies(&sources, &status.hubs, &root.read(copies::disk_faults));
+    let ends = root.read(|state| signs::certificate_ends(state, around.roots.keys())).into_iter();
+    let expiries = ends.map(|(trouble, end)| (trouble, signs::expiry(end, around.certificate_warning, time)));
+    signs.of.extend(expiries.filter(matters));
     // That an Alertmanager is out of reach is one trouble, whichever root leads. It keeps the name of the first to meet it.
     let standing = record.latest.iter().filter(|(_, episode)| episode.stands()).map(|(trouble, _)| trouble);
     let inherited = standing.chain(record.waits.keys()).find(|it| matches!(it, Trouble::Undelivered(_))).cloned();
-    let undelivered = inherited.unwrap_or_else(|| Trouble::Undelivered(root.name.to_string()));
-    signs.of.insert(undelivered, root.alarm_health.delivery_sign(&root.name, signs.time));
-    let oldest =
-        sources.sources.iter().filter(|it| !it.stale).filter_map(|it| it.covered_to).fold(sources.time, Time::min);
-    let mut queries = Vec::from_iter(queries.into_iter().map(|query| Current::of(query, oldest, sources.time)));
+    let undelivered = inherited.unwrap_or_else(|| Trouble::Undelivered(around.name.clone()));
+    signs.of.insert(undelivered, around.undelivered.clone());
+    let oldest = sources.sources.iter().filter(|it| !it.stale).filter_map(|it| it.covered_to).fold(time, Time::min);
+    Ok((signs, oldest))
+}
+
+fn judge(root: &impl StateAccess, around: &Surroundings, judge: &mut Judge) -> Result<Verdicts, SelectionError> {
+    let (record, queries, runs) = root.read(|state| {
+        let watched = state.catalog().queries.iter().filter(|(_, query)| query.alarm.is_some());
+        let queries: Vec<_> = watched.map(|(&id, query)| (id, query.groups.len(), query.tumbles_every())).collect();
+        (state.alarm_record(), queries, state.unjudged_windows())
+    });
+    let (mut signs, oldest) = read_nodes(root, around, &record)?;
+    let mut queries = Vec::from_iter(queries.into_iter().map(|query| Current::of(query, oldest, signs.time)));
     queries.sort_by_key(|it| (it.from, it.to));
     let mut breaches = read_current(root, &record, &queries, &mut signs)?;
 
@@ -120,7 +138,7 @@ impl Current {
 }
 
 fn read_current(
-    root: &Root,
+    root: &impl StateAccess,
     record: &AlarmRecord,
     queries: &[Current],
     signs: &mut Signs,
@@ -135,21 +153,19 @@ fn read_current(
     let mut breaches = Vec::new();
     for page in Current::pages(queries) {
         let (ids, from, to) = (Vec::from_iter(page.iter().map(|it| it.query)), page[0].from, page[0].to);
-        root.group.read(|state| look(root, &state.0, &ids, Selection { from, to, ..Selection::default() }))?.for_each(
-            |table| {
-                breaches.extend(table.read_current(record, unread.remove(table.answer.query.as_str()), signs));
-            },
-        );
+        root.read(|state| look(root, state, &ids, Selection { from, to, ..Selection::default() }))?.for_each(|table| {
+            breaches.extend(table.read_current(record, unread.remove(table.answer.query.as_str()), signs));
+        });
     }
     // A query that was edited between two pages has not been read, and an edit clears no alarm.
     let is_watched = |state: &State, name: &str| state.catalog().query(name).is_some_and(|it| it.1.alarm.is_some());
-    signs.waiting.extend(unread.into_iter().filter(|it| root.group.read(|s| is_watched(&s.0, it))).map(String::from));
+    signs.waiting.extend(unread.into_iter().filter(|it| root.read(|s| is_watched(s, it))).map(String::from));
     Ok(breaches)
 }
 
 /// Returns the breaches in some of the backlog, and the windows that they are all the breaches of.
 fn read_overdue(
-    root: &Root,
+    root: &impl StateAccess,
     record: &AlarmRecord,
     mut runs: Vec<WindowRun>,
 ) -> Result<(Vec<Breach>, Vec<WindowRun>), SelectionError> {
@@ -157,8 +173,8 @@ fn read_overdue(
     runs.sort_by_key(|run| std::cmp::Reverse(run.times.end));
     let (mut breaches, mut judged, mut rows) = (Vec::new(), Vec::new(), 0);
     for mut run in runs.into_iter().take(MOST_VERDICTS) {
-        let page = root.group.read(|state| {
-            let query = state.0.catalog().queries.get(&run.query)?;
+        let page = root.read(|state| {
+            let query = state.catalog().queries.get(&run.query)?;
             let (every, windows) = (query.rule.every?, (PAGE_ROWS / query.groups.len().max(1)).max(1) as Millis);
             // Windows enter by the leader's wall clock. After a step, some have not yet ended by the time that answers show.
             let now = root.time();
@@ -172,7 +188,7 @@ fn read_overdue(
                 run.times.start = run.times.start.max(from);
             }
             let windows = Selection { from: Some(run.times.start.max(from)), to: Some(newest), ..Selection::default() };
-            Some(look(root, &state.0, &[run.query], windows))
+            Some(look(root, state, &[run.query], windows))
         });
         let Some(page) = page.transpose()? else { continue };
         rows += page.snapshot.rows() + page.snapshot.catalog().depots.len();
@@ -195,10 +211,10 @@ struct Page {
 }
 
 /// Leaves out the queries that are gone.
-fn look(root: &Root, state: &State, ids: &[QueryId], windows: Selection) -> Result<Page, SelectionError> {
+fn look(root: &impl StateAccess, state: &State, ids: &[QueryId], windows: Selection) -> Result<Page, SelectionError> {
     let names = ids.iter().filter_map(|id| Some(state.catalog().queries.get(id)?.name.clone()));
     let selection = Selection { queries: Some(names.collect()), ..windows };
-    Ok(Page { snapshot: root.read_snapshot(state, &selection)? })
+    Ok(Page { snapshot: root.snapshot(state, &selection)? })
 }
 
 impl Page {

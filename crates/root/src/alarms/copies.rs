@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 
 use tiertrack_protocol::answers::{Answers, HubStatus, Source};
 use tiertrack_protocol::enrolment::DiskFault;
-use tiertrack_query::Millis;
-use tiertrack_root::{State, Trouble};
+use tiertrack_query::{Millis, rfc3339};
 
 use super::signs::{Sign, Signs, cause};
-use crate::utc::rfc3339;
+use crate::{State, Trouble};
 
 /// A slow sync makes a copy trail by a beat or two.
 const COPY_LAG: Millis = 10_000;

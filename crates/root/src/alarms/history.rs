@@ -1,11 +1,12 @@
 //! The signs that the roots lack part of the catalog's history, or of what they had covered.
 
 use tiertrack_query::Millis;
-use tiertrack_root::{State, Trouble};
 
 use super::signs::Sign;
-use crate::daemon::root::api::STOP_WAITING;
+use crate::{State, Trouble};
 
+/// The command that ends the wait for depots.
+pub const STOP_WAITING: &str = "tiertrack migrate --call-it-a-restore";
 /// Nodes that are running reach restored roots within a few dials. This leaves Alertmanager half of the minute in which someone must be paged.
 const AWAITED_FOR: Millis = 20_000;
 
