@@ -2,8 +2,8 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use tiertrack::daemon::depot::parse::{Precision, json, line_protocol};
-use tiertrack::daemon::depot::vocabulary::Vocabulary;
+use tiertrack_intake::parse::{Precision, json, line_protocol};
+use tiertrack_intake::vocabulary::Vocabulary;
 
 fuzz_target!(|body: &[u8]| {
     let lines = line_protocol(body, Precision::S, 0, &Vocabulary { working: ["s".into(), "s/t".into()].into(), ..Default::default() });

@@ -3,10 +3,9 @@
 use std::fmt::Write;
 use std::io;
 
+use tiertrack_intake::parse::Thousandths;
 use tiertrack_log::Reader;
 use tiertrack_query::{Layout, Reading, Time};
-
-use super::parse::Thousandths;
 
 /// A piece is cut after this many bytes, or after this many readings were looked at: a few milliseconds.
 const PIECE_BYTES: usize = 64 << 10;

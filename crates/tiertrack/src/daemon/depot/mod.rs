@@ -18,13 +18,11 @@ mod listing;
 mod metrics;
 mod mqtt;
 pub mod offline;
-pub mod parse;
 mod sending;
 mod siren;
 mod strangers;
 mod task;
 mod unreported;
-pub mod vocabulary;
 mod witness;
 
 use std::path::Path;

@@ -14,6 +14,8 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use tiertrack_depot::{
     Depot, FOLLOW_EVERY, IntakeError, LastReading, Listing, LocalExcursions, Malformed, NoteError, Receipt, Status,
 };
+use tiertrack_intake::parse::{Batch, RequestKey};
+use tiertrack_intake::vocabulary::Vocabulary;
 use tiertrack_log::{DiskLog, Lookup, Reader, Scrub};
 use tiertrack_protocol::DepotConfig;
 use tiertrack_protocol::inquiry::Sample;
@@ -30,9 +32,7 @@ use super::csv::Selection;
 use super::gateways::{Gateways, KeyUse};
 use super::listing::Folder;
 use super::metrics::Metrics;
-use super::parse::{Batch, RequestKey};
 use super::unreported::Unreported;
-use super::vocabulary::Vocabulary;
 use super::witness::Witness;
 use crate::clock;
 use crate::enrolment::vouching::Vouchers;

@@ -9,12 +9,12 @@ use anyhow::{Error, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use tiertrack_archive::{Archive, Findings, Scanner, Wanted};
 use tiertrack_ask::{Excursion, Exported, Question};
+use tiertrack_intake::parse::Thousandths;
 use tiertrack_query::{Every, Field, RuleText, Time, Zone};
 
 use super::{ArchiveArgs, any_root, block_on, shortfalls, stretch};
 use crate::cli::operator::ClientArgs;
 use crate::cli::operator::text::some_of;
-use crate::daemon::depot::parse::Thousandths;
 use crate::sheet;
 use crate::utc::{self, rfc3339};
 

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use futures_util::TryStreamExt;
 use tiertrack_archive::{Point, Ranges, Wanted};
+use tiertrack_intake::parse::Thousandths;
 
 use super::{ArchiveArgs, Period, any_root, block_on, homes, shortfalls};
 use crate::cli::operator::ClientArgs;
-use crate::daemon::depot::parse::Thousandths;
 use crate::sheet;
 use crate::utc::Rfc3339;
 

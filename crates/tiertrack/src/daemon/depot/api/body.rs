@@ -11,12 +11,12 @@ use flate2::read::MultiGzDecoder;
 use futures_util::StreamExt;
 use ring::digest::{SHA256, digest};
 use tiertrack_depot::IntakeError;
+use tiertrack_intake::parse::{BadBody, Batch, RequestKey, excerpt};
 
 use super::Api;
 use super::access::MaySend;
 use super::budget::{Account, FREE};
 use crate::daemon::depot::gateways::KeyUse;
-use crate::daemon::depot::parse::{BadBody, Batch, RequestKey, excerpt};
 use crate::http::ApiError;
 
 /// Before and after unzipping. It has room for 100,000 readings of 335 bytes each.

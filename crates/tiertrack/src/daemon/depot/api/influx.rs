@@ -8,11 +8,11 @@ use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
 use serde_json::json;
+use tiertrack_intake::parse::{self, Precision};
 
 use super::access::MaySend;
 use super::readings::Key;
 use super::{Api, body};
-use crate::daemon::depot::parse::{self, Precision};
 use crate::daemon::depot::strangers::Form;
 use crate::http::ApiError;
 

@@ -13,13 +13,13 @@ use axum::response::IntoResponse;
 use futures_util::stream;
 use serde::{Deserialize, Serialize};
 use tiertrack_depot::Origin;
+use tiertrack_intake::parse::{self, Batch};
 use utoipa::{IntoParams, ToSchema};
 
 use super::access::{MayRead, MaySend};
 use super::budget::Account;
 use super::{Api, body};
 use crate::daemon::depot::csv::{Csv, Selection};
-use crate::daemon::depot::parse::{self, Batch};
 use crate::http::ApiError;
 
 /// Each export holds one segment and one batch: under 1 MB as a rule.

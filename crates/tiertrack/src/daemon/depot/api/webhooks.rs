@@ -3,13 +3,13 @@
 use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
+use tiertrack_intake::parse;
 use tiertrack_mapping::Captures;
 use tiertrack_query::Time;
 
 use super::access::MaySend;
 use super::readings::{Key, Receipt, log_batch};
 use super::{Api, body};
-use crate::daemon::depot::parse;
 use crate::daemon::depot::strangers::Form;
 use crate::http::ApiError;
 

@@ -17,10 +17,10 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_depot::Incoming;
+use tiertrack_intake::parse::{Batch, Dating};
 use tiertrack_query::Time;
 
 use super::side_file::SideFile;
-use crate::daemon::depot::parse::{Batch, Dating};
 
 /// For each sensor. An older one that is sent again is rejected, since its time has another value.
 const MOST_KEPT: usize = 16;
@@ -124,7 +124,7 @@ mod tests {
     use tiertrack_mapping::{Mappings, parse_file};
 
     use super::*;
-    use crate::daemon::depot::parse;
+    use tiertrack_intake::parse;
 
     impl Known for BTreeMap<Time, i64> {
         fn newest(&mut self, _: &str, _: Time) -> io::Result<Option<(Time, i64)>> {

@@ -5,9 +5,8 @@
 use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
+use tiertrack_intake::parse::{Batch, Dating};
 use tiertrack_query::{DatedRun, Time};
-
-use crate::daemon::depot::parse::{Batch, Dating};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Dates {
@@ -91,7 +90,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::daemon::depot::parse::json_with_optional_times;
+    use tiertrack_intake::parse::json_with_optional_times;
 
     const NOW: Time = 1_700_000_000_000;
 

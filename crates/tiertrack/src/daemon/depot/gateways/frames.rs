@@ -11,10 +11,10 @@ use std::sync::Arc;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use tiertrack_depot::Incoming;
+use tiertrack_intake::parse::{Batch, RequestKey};
 use tiertrack_query::{Millis, Time};
 
 use super::side_file::SideFile;
-use crate::daemon::depot::parse::{Batch, RequestKey};
 
 /// Readings, of all sensors together. That is a week of a hundred sensors that report every ten minutes.
 const MOST_KEPT: usize = 100_000;

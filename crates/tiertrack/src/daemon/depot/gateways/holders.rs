@@ -6,14 +6,14 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_depot::Incoming;
+use tiertrack_intake::parse::Batch;
+use tiertrack_intake::vocabulary::Vocabulary;
 use tiertrack_protocol::claims::{Claim, Claims};
 use tiertrack_query::Time;
 
 use super::measurements::{Refused, sort};
 use super::side_file::SideFile;
 use super::untagged::{self, Untagged};
-use crate::daemon::depot::parse::Batch;
-use crate::daemon::depot::vocabulary::Vocabulary;
 
 /// What a sensor has come as.
 #[derive(Clone, Default, Serialize, Deserialize)]

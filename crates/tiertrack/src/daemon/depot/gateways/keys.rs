@@ -11,6 +11,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_depot::{Depot, Searched};
+use tiertrack_intake::parse::RequestKey;
 use tiertrack_log::DiskLog;
 use tiertrack_protocol::Now;
 use tiertrack_protocol::time::{Duration, Mono};
@@ -18,7 +19,6 @@ use tiertrack_query::{DatedRun, KeyedRequest, Time};
 
 use super::dates::{Dates, hash_of};
 use super::side_file::SideFile;
-use crate::daemon::depot::parse::RequestKey;
 
 /// The newer of two files takes the older's place at this many keys, which is over a day at one request a second. Each key takes
 /// 22 bytes of memory, and as a rule 150 on disk.
@@ -195,7 +195,7 @@ fn reserve(reserved: &mut HashMap<u32, Time>, dates: &Dates, now: Time) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::daemon::depot::parse::json_with_optional_times;
+    use tiertrack_intake::parse::json_with_optional_times;
 
     fn dates(runs: u32) -> Dates {
         let run = |no: u32| DatedRun { name: hash_of("a"), place: 2 * no, count: 2, offset: (10 * no).into() };

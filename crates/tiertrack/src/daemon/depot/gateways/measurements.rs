@@ -10,11 +10,11 @@
 use std::collections::HashMap;
 
 use tiertrack_depot::Incoming;
+use tiertrack_intake::parse::{Batch, Naming, Origin, origin_of};
+use tiertrack_intake::vocabulary::Vocabulary;
 use tiertrack_protocol::claims::Claim;
 
 use super::holders::Held;
-use crate::daemon::depot::parse::{Batch, Naming, Origin, origin_of};
-use crate::daemon::depot::vocabulary::Vocabulary;
 
 /// For each sensor. A device measures only a few things.
 const MOST_RIVALS: usize = 16;

@@ -23,6 +23,8 @@ use std::io;
 use std::path::Path;
 
 use tiertrack_depot::{Depot, IntakeError, Origin, Receipt};
+use tiertrack_intake::parse::{Batch, RequestKey};
+use tiertrack_intake::vocabulary::Vocabulary;
 use tiertrack_log::DiskLog;
 use tiertrack_protocol::Now;
 use tiertrack_protocol::rejections::Reason;
@@ -38,8 +40,6 @@ use self::measurements::Refused;
 pub use self::measurements::sort_as_if_new;
 use self::sharing::Sharing;
 use self::undated::Undated;
-use super::parse::{Batch, RequestKey};
-use super::vocabulary::Vocabulary;
 
 /// What the log says of a request's key.
 pub enum KeyUse {

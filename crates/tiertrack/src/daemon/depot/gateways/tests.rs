@@ -2,13 +2,13 @@
 
 use serde_json::json;
 use tempfile::TempDir;
+use tiertrack_intake::parse::{self, Precision};
+use tiertrack_intake::vocabulary::Vocabulary;
 use tiertrack_mapping::{Mappings, parse_file};
 use tiertrack_protocol::claims::Claim;
 
 use super::holders::Holders;
 use super::side_file::SideFile;
-use crate::daemon::depot::parse::{self, Precision};
-use crate::daemon::depot::vocabulary::Vocabulary;
 
 struct Site {
     data: TempDir,

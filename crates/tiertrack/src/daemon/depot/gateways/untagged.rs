@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use tiertrack_intake::parse::{Series, SeriesKey, line_of};
 
 use super::side_file::SideFile;
-use crate::daemon::depot::parse::{Series, SeriesKey, line_of};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Untagged {

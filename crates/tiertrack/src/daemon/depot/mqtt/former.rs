@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tiertrack_intake::vocabulary::Vocabulary;
 use tiertrack_mapping::{includes, joined};
 use tiertrack_query::Time;
 
 use crate::daemon::depot::strangers::Stranger;
 use crate::daemon::depot::task::Handle;
-use crate::daemon::depot::vocabulary::Vocabulary;
 use crate::files::{self, Readers};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -13,12 +13,12 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use tiertrack_depot::Incoming;
+use tiertrack_intake::parse::{Batch, excerpt};
 use tiertrack_log::{Directory, Disk};
 use tiertrack_query::Time;
 
 use super::RETRY;
 use super::store::log;
-use crate::daemon::depot::parse::{Batch, excerpt};
 use crate::daemon::depot::task::Handle;
 
 /// So many readings share a sync, and hold up a report by only a few milliseconds.

@@ -7,6 +7,8 @@ use std::time::Duration;
 use anyhow::Context;
 use rumqttc::{Publish, QoS};
 use tiertrack_depot::IntakeError;
+use tiertrack_intake::parse::{self, BadBody, Batch, Dating, Published};
+use tiertrack_intake::vocabulary::Vocabulary;
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{Route, includes, joined};
 use tiertrack_protocol::rejections::Reason;
@@ -16,10 +18,8 @@ use super::former::Former;
 use super::redeliveries::{Name, Redeliveries};
 use super::subscriptions::ALL_TOPICS;
 use super::{DeadLetters, MAX_GROUP, Message, RETRY, Unusable};
-use crate::daemon::depot::parse::{self, BadBody, Batch, Dating, Published};
 use crate::daemon::depot::strangers::{self, Form, Strangers};
 use crate::daemon::depot::task::Handle;
-use crate::daemon::depot::vocabulary::Vocabulary;
 
 /// A sensor's readings without times are dated a millisecond apart. Once that has run this far ahead, no more are taken than time allows.
 const MOST_LEAD: Millis = 10_000;

@@ -1,18 +1,16 @@
 //! Keeps the readings of **strangers**: sensors that the depot does not have, as far as it knows.
 //!
 //! One may have been added or moved here while the depot was cut off, and no broker or gateway sends a message again that has been
-//! acknowledged. So their [messages](message) go on disk before that, and are read again for intake when the depot hears of the change. They are forgotten once it has been in
+//! acknowledged. So their [messages](Message) go on disk before that, and are read again for intake when the depot hears of the change. They are forgotten once it has been in
 //! touch with the roots for so long that it would have heard.
 //!
 //! Only those count that came after the change. A move's time is in the config, and the roots are asked for an addition's.
 
 mod dates;
-mod message;
 mod spacing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -20,21 +18,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_depot::{Incoming, IntakeError};
+use tiertrack_depot::IntakeError;
+use tiertrack_intake::kept::CLOCKS_APART;
+pub use tiertrack_intake::kept::{Form, Message, Part, Stranger};
+use tiertrack_intake::parse::Batch;
+use tiertrack_intake::vocabulary::Vocabulary;
 use tiertrack_protocol::rejections::Reason;
-use tiertrack_protocol::timing::MOVE_NOTICE;
 use tiertrack_query::{Time, Version};
 use tokio::sync::Mutex;
 
 use self::dates::Dates;
-pub use self::message::{Form, Message, Part};
 use self::spacing::Spacing;
 use super::gateways::KeyUse;
 use super::gateways::side_file::SideFile;
 use super::mqtt;
-use super::parse::{Batch, Dating};
 use super::task::Handle;
-use super::vocabulary::Vocabulary;
 
 /// A change of fleet reaches a depot within seconds of its first report, unless its hub is throttled or the roots are being restored.
 const WOULD_HAVE_HEARD: Duration = Duration::from_secs(600);
@@ -44,68 +42,9 @@ const NAMES: [&str; 2] = ["strangers.old", "strangers"];
 /// So many readings share a sync, and hold up a report by only a few milliseconds.
 const AT_ONCE: usize = 4096;
 const TEND_EVERY: Duration = Duration::from_millis(500);
-/// A depot's clock may be so far behind the roots'.
-const CLOCKS_APART: Time = 250;
 const ASK_EVERY: Duration = Duration::from_secs(2);
 const NO_ROOM: &str =
     "this sensor was put here before the depot heard, and there was no room to keep all that it may have sent";
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Stranger {
-    pub sensor: String,
-    pub time: Time,
-    pub value: i64,
-    pub dating: Dating,
-    /// The LoRaWAN frame that it came in.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub frame: Option<NonZeroU64>,
-    /// When its sensor had last been moved here, as far as the depot knew.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    came: Option<Time>,
-    /// The version of the fleet that lacked it.
-    #[serde(default)]
-    fleet: Version,
-    /// A line of its series, if it came as line protocol.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub line: Option<String>,
-}
-
-impl Stranger {
-    pub fn new(Incoming { sensor, time, value }: Incoming, dating: Dating) -> Stranger {
-        Stranger { sensor: sensor.to_owned(), time, value, dating, frame: None, came: None, fleet: 0, line: None }
-    }
-
-    pub fn in_frame(self, frame: Option<NonZeroU64>) -> Stranger {
-        Stranger { frame, ..self }
-    }
-
-    /// The memory that it holds.
-    pub fn bytes(&self) -> usize {
-        size_of::<Stranger>() + self.sensor.len() + self.line.as_ref().map_or(0, String::len)
-    }
-
-    pub fn is_undated(&self) -> bool {
-        self.dating == Dating::OnArrival
-    }
-
-    /// Whether the depot would have taken it, if it had heard at once of each move.
-    fn belongs_here(&self, arrival: Time, vocabulary: &Vocabulary) -> bool {
-        let came = vocabulary.came.get(&self.sensor).into_iter().flatten().find(|&&time| Some(time) > self.came);
-        came.is_some_and(|&came| came <= self.time.max(arrival + MOVE_NOTICE.as_millis() + CLOCKS_APART))
-            && !self.had_left(vocabulary)
-    }
-
-    /// The version of the fleet that has since added its sensor here.
-    fn added_in(&self, vocabulary: &Vocabulary) -> Option<Version> {
-        let mut versions = vocabulary.added.get(&self.sensor)?.iter().copied();
-        versions.find(|&version| version > self.fleet).filter(|_| !self.had_left(vocabulary))
-    }
-
-    fn had_left(&self, vocabulary: &Vocabulary) -> bool {
-        let left = vocabulary.moved_at.get(&self.sensor).filter(|_| !vocabulary.is_sensor(&self.sensor));
-        left.is_some_and(|&left| left < self.time && vocabulary.last_came(&self.sensor) <= Some(left))
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -412,6 +351,9 @@ impl Strangers {
 
 #[cfg(test)]
 mod tests {
+    use tiertrack_depot::Incoming;
+    use tiertrack_intake::parse::Dating;
+
     use super::*;
 
     const MINUTE: Time = 60_000;

@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use tiertrack_intake::parse::Dating;
 use tiertrack_query::Time;
 
 use super::{Message, Stranger};
-use crate::daemon::depot::parse::Dating;
 
 #[derive(Default)]
 pub struct Spacing {

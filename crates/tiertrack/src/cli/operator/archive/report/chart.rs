@@ -5,10 +5,10 @@
 use std::fmt::Write;
 
 use maud::{Markup, html};
+use tiertrack_intake::parse::Thousandths;
 use tiertrack_query::{Millis, Time};
 
 use super::figures::{COLUMNS, Figures};
-use crate::daemon::depot::parse::Thousandths;
 use crate::utc::rfc3339;
 
 const WIDTH: f64 = COLUMNS as f64;

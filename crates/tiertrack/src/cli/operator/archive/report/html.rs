@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use tiertrack_archive::Point;
+use tiertrack_intake::parse::Thousandths;
 use tiertrack_query::{Millis, Time};
 
 use super::Report;
@@ -12,7 +13,6 @@ use super::excursions::{Acknowledgement, Excursion};
 use super::figures::{Figures, Outside};
 use super::rejected::Spell;
 use super::section::{Cause, Section};
-use crate::daemon::depot::parse::Thousandths;
 use crate::utc::rfc3339;
 
 const NONE: &str = "–";

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use rumqttc::{Packet, Publish, QoS, SubAck, SubscribeReasonCode, Unsubscribe};
 use serde::{Deserialize, Serialize};
+use tiertrack_intake::vocabulary::Vocabulary;
 use tiertrack_mapping::{includes, joined, overlap, without_overlap};
 use tokio::time::Instant;
 
@@ -20,7 +21,6 @@ use super::broker::Version5;
 use super::copies::{ANY_OVERLAP, OLD, ids_for};
 use super::framing::{Outgoing, Terms};
 use super::refusals::Refusals;
-use crate::daemon::depot::vocabulary::Vocabulary;
 use crate::files::{self, Readers};
 
 pub const ALL_TOPICS: &str = "#";

@@ -25,13 +25,12 @@ pub use precision::Precision;
 pub use published::Published;
 pub use series::{Naming, Origin, Series, SeriesKey, line_of};
 use tiertrack_depot::{Incoming, Malformed};
-use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{BadReading, Place, Unusable};
 use tiertrack_protocol::timing::READING_AHEAD;
-use tiertrack_query::{MAX_NAME, Time};
+use tiertrack_query::{MAX_BATCH, MAX_NAME, Time};
 
-use super::strangers::{Part, Stranger};
-use super::vocabulary::Vocabulary;
+use crate::kept::{Part, Stranger};
+use crate::vocabulary::Vocabulary;
 
 /// A batch remembers the names of this many fields that are not sensors.
 const MOST_EXTRAS: usize = 64;

@@ -137,7 +137,7 @@ mod tests {
         for body in ["", "{}", "7", "[", "[] []", "[1,]", "[{\"value\": None}]", &deep] {
             assert!(matches!(json(body.as_bytes(), None), Err(BadBody::Json(_))));
         }
-        let many = format!("[{}0]", "0,".repeat(tiertrack_log::MAX_BATCH + 1));
+        let many = format!("[{}0]", "0,".repeat(tiertrack_query::MAX_BATCH + 1));
         assert!(matches!(json(many.as_bytes(), None), Err(BadBody::TooMany)));
     }
 

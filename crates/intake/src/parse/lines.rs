@@ -18,8 +18,8 @@ use tiertrack_query::{MAX_NAME, Time};
 
 use super::series::{Origin, Origins, Series, SeriesKey};
 use super::{BadBody, Batch, Dating, Flaw, Precision, decimal, excerpt};
-use crate::daemon::depot::strangers::{Part, Stranger};
-use crate::daemon::depot::vocabulary::Vocabulary;
+use crate::kept::{Part, Stranger};
+use crate::vocabulary::Vocabulary;
 
 /// The field that holds a line's reading, where it has several.
 pub(super) const VALUE: &str = "value";

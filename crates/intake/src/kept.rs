@@ -1,14 +1,76 @@
 //! A message that is kept as it came, and read again once the fleet has brought a sensor. The same change may have brought its mapping.
 
 use std::collections::{HashMap, HashSet};
+use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
+use tiertrack_depot::Incoming;
 use tiertrack_mapping::{Captures, Place, unmarked};
+use tiertrack_protocol::timing::MOVE_NOTICE;
 use tiertrack_query::{Time, Version};
 
-use super::Stranger;
-use crate::daemon::depot::parse::{self, Batch, Precision, Published};
-use crate::daemon::depot::vocabulary::Vocabulary;
+use crate::parse::{self, Batch, Dating, Precision, Published};
+use crate::vocabulary::Vocabulary;
+
+/// A depot's clock may be so far behind the roots'.
+pub const CLOCKS_APART: Time = 250;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stranger {
+    pub sensor: String,
+    pub time: Time,
+    pub value: i64,
+    pub dating: Dating,
+    /// The LoRaWAN frame that it came in.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub frame: Option<NonZeroU64>,
+    /// When its sensor had last been moved here, as far as the depot knew.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub came: Option<Time>,
+    /// The version of the fleet that lacked it.
+    #[serde(default)]
+    pub fleet: Version,
+    /// A line of its series, if it came as line protocol.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub line: Option<String>,
+}
+
+impl Stranger {
+    pub fn new(Incoming { sensor, time, value }: Incoming, dating: Dating) -> Stranger {
+        Stranger { sensor: sensor.to_owned(), time, value, dating, frame: None, came: None, fleet: 0, line: None }
+    }
+
+    pub fn in_frame(self, frame: Option<NonZeroU64>) -> Stranger {
+        Stranger { frame, ..self }
+    }
+
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        size_of::<Stranger>() + self.sensor.len() + self.line.as_ref().map_or(0, String::len)
+    }
+
+    pub fn is_undated(&self) -> bool {
+        self.dating == Dating::OnArrival
+    }
+
+    /// Whether the depot would have taken it, if it had heard at once of each move.
+    pub fn belongs_here(&self, arrival: Time, vocabulary: &Vocabulary) -> bool {
+        let came = vocabulary.came.get(&self.sensor).into_iter().flatten().find(|&&time| Some(time) > self.came);
+        came.is_some_and(|&came| came <= self.time.max(arrival + MOVE_NOTICE.as_millis() + CLOCKS_APART))
+            && !self.had_left(vocabulary)
+    }
+
+    /// The version of the fleet that has since added its sensor here.
+    pub fn added_in(&self, vocabulary: &Vocabulary) -> Option<Version> {
+        let mut versions = vocabulary.added.get(&self.sensor)?.iter().copied();
+        versions.find(|&version| version > self.fleet).filter(|_| !self.had_left(vocabulary))
+    }
+
+    fn had_left(&self, vocabulary: &Vocabulary) -> bool {
+        let left = vocabulary.moved_at.get(&self.sensor).filter(|_| !vocabulary.is_sensor(&self.sensor));
+        left.is_some_and(|&left| left < self.time && vocabulary.last_came(&self.sensor) <= Some(left))
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Form {
@@ -123,7 +185,7 @@ impl Part {
 
 impl Message {
     /// Its readings of the sensors that have been brought here since it came.
-    pub(super) fn newcomers(&self, arrival: Time, vocabulary: &Vocabulary) -> Vec<Stranger> {
+    pub fn newcomers(&self, arrival: Time, vocabulary: &Vocabulary) -> Vec<Stranger> {
         let mut all = Vec::from_iter(self.parts.iter().flat_map(|part| self.read_again(part, arrival, vocabulary)));
         all.retain(|it| self.time.is_some() || !it.is_undated());
         all

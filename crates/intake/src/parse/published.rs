@@ -6,7 +6,7 @@ use tiertrack_mapping::{Route, includes};
 use tiertrack_query::Time;
 
 use super::{BadBody, Batch, json, mapped};
-use crate::daemon::depot::vocabulary::Vocabulary;
+use crate::vocabulary::Vocabulary;
 
 pub struct Published<'a> {
     pub topic: Cow<'a, str>,

@@ -10,7 +10,7 @@ use tiertrack_query::MAX_NAME;
 use super::lines::{VALUE, Writer, value};
 use super::series::{Naming, Origin, Series, SeriesKey, context};
 use super::{BadBody, Flaw, decimal};
-use crate::daemon::depot::vocabulary::Vocabulary;
+use crate::vocabulary::Vocabulary;
 
 impl Writer<'_> {
     /// Returns whether the line was one of these.

@@ -5,8 +5,8 @@ use tiertrack_mapping::{Captures, Extracted, Mapping, Site};
 use tiertrack_query::Time;
 
 use super::{BadBody, Batch, Dating, Flaw, decimal, excerpt, origin_of};
-use crate::daemon::depot::strangers::{Part, Stranger};
-use crate::daemon::depot::vocabulary::Vocabulary;
+use crate::kept::{Part, Stranger};
+use crate::vocabulary::Vocabulary;
 
 /// `is_sensor` says whether a field that need not be a sensor's is to be read, at that time or none.
 pub fn mapped(
