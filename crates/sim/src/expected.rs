@@ -1,157 +1,101 @@
-//! Seeds that are expected to fail, each for a known issue.
+//! The failures that the tests expect. `crates/sim/redraw` writes them into `crates/sim/expected.csv`.
 //!
-//! An entry covers one seed and one kind of violation, and is itself a violation once that seed no longer fails so. Any change
-//! of timing draws a seed anew, so this is the last resort: a cause is better fixed, or shown by a plan in `cases`.
+//! Any change of timing draws every seed anew, and about one in a hundred fails for a known issue. An entry covers one violation, of one
+//! kind, in one seed or plan. One that does not come is only reported, since its bug has hidden and is no less open.
 
-use super::trial::Violation;
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
 
-pub struct ExpectedFailure {
-    pub seed: u64,
-    /// As in [`Violation::kind`].
-    pub kind: &'static str,
-    /// The known issue's file, by which the last line counts it.
-    pub issue: &'static str,
-}
+use super::trial::Failure;
 
-pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
-    ExpectedFailure {
-        seed: 15,
-        kind: "a row is not current",
-        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
-    },
-    ExpectedFailure {
-        seed: 145,
-        kind: "copied_to is behind",
-        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
-    },
-    ExpectedFailure {
-        seed: 805,
-        kind: "a depot's note is not at the roots once",
-        issue: "some-seeds-misstate-for-causes-that-have-not-been-traced",
-    },
-    ExpectedFailure {
-        seed: 979,
-        kind: "a depot with a path is stale",
-        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
-    },
-    ExpectedFailure {
-        seed: 1297,
-        kind: "a depot with a path is stale",
-        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
-    },
-    ExpectedFailure {
-        seed: 1382,
-        kind: "a depot with a path is stale",
-        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
-    },
-    ExpectedFailure {
-        seed: 1498,
-        kind: "a depot with a path is stale",
-        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
-    },
-    ExpectedFailure {
-        seed: 756,
-        kind: "an interval misses the truth",
-        issue: "a-row-that-covers-none-of-a-restored-depot-can-include-some-of-it",
-    },
-    ExpectedFailure {
-        seed: 969,
-        kind: "a depot with a path is stale",
-        issue: "a-failure-just-as-a-copy-is-given-its-turn-leaves-a-depot-stale",
-    },
-    ExpectedFailure {
-        seed: 1022,
-        kind: "an interval misses the truth",
-        issue: "a-row-that-covers-none-of-a-restored-depot-can-include-some-of-it",
-    },
-    ExpectedFailure {
-        seed: 1706,
-        kind: "a row is not current",
-        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
-    },
-    ExpectedFailure {
-        seed: 1924,
-        kind: "a depot with a path is stale",
-        issue: "a-depot-is-stale-at-the-end-of-a-backlog-under-a-low-limit",
-    },
-    ExpectedFailure {
-        seed: 425,
-        kind: "a depot with a path is stale",
-        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
-    },
-    ExpectedFailure {
-        seed: 781,
-        kind: "a depot with a path is stale",
-        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
-    },
-    ExpectedFailure {
-        seed: 1014,
-        kind: "a depot with a path is stale",
-        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
-    },
-    ExpectedFailure {
-        seed: 1327,
-        kind: "a depot with a path is stale",
-        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
-    },
-    ExpectedFailure {
-        seed: 1798,
-        kind: "a depot with a path is stale",
-        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
-    },
-    ExpectedFailure {
-        seed: 1798,
-        kind: "a depot with a path is stale",
-        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
-    },
-    ExpectedFailure {
-        seed: 1798,
-        kind: "a depot with a path is stale",
-        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
-    },
-    ExpectedFailure {
-        seed: 1911,
-        kind: "a depot with a path is stale",
-        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
-    },
-    ExpectedFailure {
-        seed: 1911,
-        kind: "a depot with a path is stale",
-        issue: "after-failures-reports-stop-a-little-below-three-quarters-of-the-limit",
-    },
+/// The kinds of violation in which every answer was true, and said how far it reached. Any other may be a loss or a wrong answer.
+const LATE: [&str; 6] = [
+    "a depot with a path is stale",
+    "a depot with a path is starved",
+    "a row is held with no fault",
+    "a row is not current",
+    "copied_to is behind",
+    "the archive is behind",
 ];
 
-/// Takes what `table` expects out of a seed's violations, and adds one for each that did not come. Returns the issues met.
-pub fn set_aside(table: &[ExpectedFailure], seed: u64, violations: &mut Vec<(u64, Violation)>) -> Vec<&'static str> {
-    let mut issues = Vec::new();
-    for ExpectedFailure { kind, issue, .. } in table.iter().filter(|entry| entry.seed == seed) {
-        if let Some(at) = violations.iter().position(|(_, violation)| violation.kind == *kind) {
-            violations.remove(at);
-            issues.push(*issue);
-        } else {
-            let details = format!("an expected failure did not come: take \"{kind}\" out of sim/expected.rs");
-            violations.push((seed, Violation { kind: "an expected failure did not come".to_owned(), details }));
-        }
+pub fn is_late(kind: &str) -> bool {
+    LATE.contains(&kind)
+}
+
+/// A seed's name as a subject.
+pub fn seed_name(seed: u64) -> String {
+    format!("seed {seed}")
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Entry {
+    /// A [seed](seed_name), or a [pinned world](super::pinned::Subject).
+    pub subject: String,
+    /// As in [`super::trial::Violation::kind`].
+    pub kind: String,
+    /// Unless it is late: its file in `plans/open`, or its seed's name if its world has no plan.
+    pub kept_as: Option<String>,
+}
+
+pub struct Expected(pub Vec<Entry>);
+
+impl Expected {
+    pub fn built_in() -> Expected {
+        let mut reader = csv::Reader::from_reader(include_str!("../expected.csv").as_bytes());
+        Expected(reader.deserialize().collect::<Result<_, _>>().expect("crates/sim/redraw wrote it"))
     }
-    issues
+
+    pub fn to_csv(&self) -> Result<Vec<u8>> {
+        let mut writer = csv::Writer::from_writer(Vec::new());
+        self.0.iter().try_for_each(|entry| writer.serialize(entry))?;
+        Ok(writer.into_inner()?)
+    }
+
+    /// Takes what is expected out of a subject's failures, and returns the kinds of those.
+    pub fn set_aside(&self, subject: &str, failures: &mut Vec<Failure>) -> Vec<String> {
+        let mut kinds = Vec::new();
+        for Entry { kind, .. } in self.0.iter().filter(|entry| entry.subject == subject) {
+            match failures.iter().position(|it| it.violation.kind == *kind) {
+                Some(at) => kinds.push(failures.remove(at).violation.kind),
+                None => eprintln!("{subject} was expected to fail, and did not: {kind}"),
+            }
+        }
+        kinds
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::trial::Violation;
+    use crate::{pinned, redraw};
 
     #[test]
-    fn an_entry_covers_one_violation_of_its_own_seed_and_kind_and_fails_without_it() {
-        let judge = |seed, kinds: &[&str]| {
-            let violation = |kind: &&str| (seed, Violation { kind: kind.to_string(), details: String::new() });
-            let mut violations = kinds.iter().map(violation).collect();
-            let table = [ExpectedFailure { seed: 7, kind: "stale", issue: "two faults" }];
-            let issues = set_aside(&table, seed, &mut violations);
-            (issues.join(", "), Vec::from_iter(violations.into_iter().map(|it| it.1.kind)).join(", "))
+    fn an_entry_covers_one_violation_of_its_own_subject_and_kind() {
+        let left = |seed, kinds: &[&str]| {
+            let violation = |kind: &&str| Violation { kind: kind.to_string(), details: String::new() };
+            let mut failures =
+                kinds.iter().map(|kind| Failure { seed, violation: violation(kind), plan: None }).collect();
+            let table = Expected(vec![Entry { subject: seed_name(7), kind: "stale".into(), kept_as: None }]);
+            table.set_aside(&seed_name(seed), &mut failures);
+            Vec::from_iter(failures.into_iter().map(|it| it.violation.kind))
         };
-        assert_eq!(judge(7, &["stale"]), ("two faults".into(), "".into()));
-        assert_eq!(judge(7, &["lost", "stale", "stale"]), ("two faults".into(), "lost, stale".into()));
-        assert_eq!(judge(8, &["stale"]), ("".into(), "stale".into()));
-        assert_eq!(judge(7, &[]), ("".into(), "an expected failure did not come".into()));
+        assert_eq!(left(7, &["stale"]), [""; 0]);
+        assert_eq!(left(7, &["lost", "stale", "stale"]), ["lost", "stale"]);
+        assert_eq!(left(8, &["stale"]), ["stale"]);
+        assert_eq!(left(7, &[]), [""; 0]);
+    }
+
+    #[test]
+    fn each_expected_failure_is_late_or_is_kept_as_an_open_bug() {
+        let page = std::fs::read_to_string(redraw::in_repository(redraw::PAGE)).unwrap();
+        for Entry { subject, kind, kept_as } in Expected::built_in().0.iter().filter(|it| !is_late(&it.kind)) {
+            let is_open =
+                |name: &String| pinned::folder("open").join(name).exists() || (name == subject && page.contains(name));
+            assert!(
+                kept_as.as_ref().is_some_and(is_open),
+                "{subject}, \"{kind}\": delete its line, or run crates/sim/redraw"
+            );
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Families of faults, which `--without` leaves out of the plans that seeds draw.
+//! Families of faults, which `--without` leaves out of the plans that seeds draw, and which the shrinker tries to do without.
 
 use super::action::Action;
 use super::plan::Plan;
@@ -24,6 +24,18 @@ pub enum Family {
     Disorder,
     /// Clocks that step, or are wrong at a start.
     Clocks,
+    /// Queries that are added, replaced or deleted.
+    QueryEdits,
+    /// The same for rules.
+    RuleEdits,
+    /// Sensors, depots and hubs that leave the fleet or come back.
+    Retirements,
+    /// Depots' disks that are full.
+    FullDisks,
+    /// Nodes that are killed, unplugged or paused, and leaders that stand down.
+    Crashes,
+    /// Links that are cut, slow or reset.
+    Cuts,
 }
 
 impl Family {
@@ -50,6 +62,30 @@ impl Family {
             Family::Disorder => matches!(action, Action::Disorder { .. } | Action::Resend { .. }),
             Family::Clocks => {
                 matches!(action, Action::SetClock { .. } | Action::Reboot { .. } | Action::BootYearsOut { .. })
+            }
+            Family::QueryEdits => {
+                matches!(action, Action::PutQuery { .. } | Action::PutRicherQuery { .. } | Action::DeleteQuery { .. })
+            }
+            Family::RuleEdits => matches!(action, Action::PutRule { .. } | Action::DeleteRule { .. }),
+            Family::Retirements => matches!(
+                action,
+                Action::Retire { .. } | Action::RetireSensor { .. } | BringBack { .. } | Action::BringBackSensor { .. }
+            ),
+            Family::FullDisks => matches!(action, Action::FillDisk { .. } | Action::FreeDisk { .. }),
+            Family::Crashes => matches!(
+                action,
+                Action::Kill { .. }
+                    | Action::Unplug { .. }
+                    | Action::Pause { .. }
+                    | Action::Ambush { .. }
+                    | Action::Tear { .. }
+                    | Action::Depose
+            ),
+            Family::Cuts => {
+                matches!(
+                    action,
+                    Action::Cut { .. } | Action::Mend { .. } | Action::Reset { .. } | Action::Isolate { .. }
+                )
             }
         }
     }

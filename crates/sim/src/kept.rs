@@ -4,10 +4,12 @@
 //! the few faults that matter, and can be played under other timings until it fails again.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::plan::Plan;
@@ -15,8 +17,10 @@ use super::trial::{self, Violation};
 
 /// Seeds that are this far apart give their machines the same features, and differ only in what they draw as they run.
 const TIMING_STEP: u64 = 6;
+/// A plan passes under about two timings in three though its bug is there, so one that passes shows little.
+const TIMINGS_OF_A_PROOF: u64 = 24;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Kept {
     /// As in [`Violation::kind`].
     pub kind: String,
@@ -38,29 +42,52 @@ impl Kept {
         format!("{:.60}-{}.json", words.join("-"), self.plan.seed)
     }
 
-    /// Tries so many timings, from its own on, and takes the first under which it fails as it did.
-    pub fn fail_again(&mut self, timings: u64, trace: bool) -> Option<Violation> {
-        let first = self.plan.seed;
-        (0..timings).find_map(|timing| {
-            let plan = Plan { seed: first + timing * TIMING_STEP, ..self.plan.clone() };
-            let violation = trial::run(&plan, trace).err().filter(|it| it.kind == self.kind)?;
-            self.plan = plan;
-            Some(violation)
-        })
+    /// The same under another timing. Its own is 0.
+    pub fn retimed(&self, timing: u64) -> Kept {
+        Kept {
+            kind: self.kind.clone(),
+            plan: Plan { seed: self.plan.seed + timing * TIMING_STEP, ..self.plan.clone() },
+        }
+    }
+
+    pub fn fails_as_it_did(&self) -> bool {
+        trial::run(&self.plan, false).is_err_and(|violation| violation.kind == self.kind)
     }
 }
 
-/// Plays the plan in a file, and notes there the timing under which it fails. Returns whether it passed under all.
+/// Plays the plan in a file until it fails as it did, and notes that timing there. Returns whether it passed under all.
 pub fn play(path: &Path, timings: u64, trace: bool) -> Result<bool> {
-    let mut kept = Kept::read(path)?;
-    let Some(violation) = kept.fail_again(timings, trace) else {
-        println!("{} no longer fails so, in {timings} timings", path.display());
-        let other = trial::run(&kept.plan, false).err();
-        other.iter().for_each(|it| println!("{} fails in another way: {}", path.display(), it.details));
-        return Ok(other.is_none());
-    };
-    println!("{}\n{} fails: {}", kept.plan, path.display(), violation.details);
-    kept.write(path).map(|()| false)
+    let (kept, mut others) = (Kept::read(path)?, Vec::new());
+    for retimed in (0..timings).map(|timing| kept.retimed(timing)) {
+        let Err(violation) = trial::run(&retimed.plan, trace) else { continue };
+        if violation.kind == kept.kind {
+            println!("{}\n{} fails: {}{}", retimed.plan, path.display(), violation.details, by_kind(&others));
+            return retimed.write(path).map(|()| false);
+        }
+        others.push((retimed.plan.seed, violation));
+    }
+    println!("{} no longer fails so, in {timings} timings{}", path.display(), by_kind(&others));
+    Ok(others.is_empty())
+}
+
+/// Plays the plan in a file under many timings. Returns whether it passed under all.
+pub fn prove(path: &Path) -> Result<bool> {
+    let kept = Kept::read(path)?;
+    let plans = Vec::from_iter((0..TIMINGS_OF_A_PROOF).map(|timing| kept.retimed(timing).plan));
+    let failures: Vec<_> =
+        plans.par_iter().with_max_len(1).filter_map(|it| Some((it.seed, trial::run(it, false).err()?))).collect();
+    let passes = plans.len() - failures.len();
+    println!("{} passes under {passes} of {} timings{}", path.display(), plans.len(), by_kind(&failures));
+    Ok(failures.is_empty())
+}
+
+/// For each kind, the seeds of the timings that failed so, and the first of those in full.
+fn by_kind(failures: &[(u64, Violation)]) -> String {
+    let mut kinds: BTreeMap<&str, (&str, Vec<u64>)> = BTreeMap::new();
+    for (seed, Violation { kind, details }) in failures {
+        kinds.entry(kind).or_insert((details, Vec::new())).1.push(*seed);
+    }
+    kinds.values().map(|(details, seeds)| format!("\n  with its seed at {seeds:?}: {details}")).collect()
 }
 
 /// One of the few labels that worlds have. serde would borrow a `&str` that it could see was one.
@@ -76,30 +103,4 @@ pub enum Order {
     Less,
     Equal,
     Greater,
-}
-
-#[cfg(test)]
-mod tests {
-    use rayon::prelude::*;
-
-    use super::*;
-
-    /// The plans of a folder that `is_as_expected` refuses.
-    fn unexpected(folder: &str, is_as_expected: impl Fn(Kept) -> bool + Sync) -> Vec<std::path::PathBuf> {
-        let files = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("plans").join(folder)).unwrap();
-        let paths = Vec::from_iter(files.map(|entry| entry.unwrap().path()));
-        paths.into_par_iter().with_min_len(16).filter(|path| !is_as_expected(Kept::read(path).unwrap())).collect()
-    }
-
-    #[test]
-    fn known_issue_each_open_plan_fails_as_it_did() {
-        let passing = unexpected("open", |mut kept| kept.fail_again(1, false).is_some());
-        assert!(passing.is_empty(), "see \"Kept plans\" in docs/lab.md for what to do with {passing:#?}");
-    }
-
-    #[test]
-    fn each_plan_whose_bug_was_fixed_passes() {
-        let failing = unexpected("fixed", |kept| trial::run(&kept.plan, false).is_ok());
-        assert!(failing.is_empty(), "{failing:#?}");
-    }
 }

@@ -38,11 +38,13 @@ mod net;
 mod oracle;
 mod overloads;
 mod pages;
+mod pinned;
 mod plan;
 mod progress;
 mod question;
 mod quiet;
 mod receipts;
+mod redraw;
 mod resets;
 mod rewinds;
 mod richer_queries;
@@ -52,6 +54,7 @@ mod rule_times;
 #[cfg(test)]
 mod script;
 mod sensors;
+mod shrink;
 mod site;
 mod staff;
 mod starvation;
@@ -73,15 +76,17 @@ use anyhow::Result;
 use rayon::prelude::*;
 use serde_json::json;
 
+use self::expected::Expected;
 use self::families::Family;
 use self::gap::Gap;
+use self::kept::Kept;
 use self::plan::Plan;
-use self::trial::{Counts, Summary, Violation};
+use self::trial::{Counts, Failure, Summary};
 
 /// How many violations of each kind are printed in full.
 const SHOWN_OF_A_KIND: usize = 2;
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
@@ -105,6 +110,12 @@ pub struct Args {
     /// Play these kept plans, each under up to `--seeds` timings. The first timing that fails is written into its file.
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "shrink")]
     pub plans: Vec<PathBuf>,
+    /// Play these kept plans under 24 timings each, and fail unless all of those pass.
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["shrink", "plans"])]
+    pub prove: Vec<PathBuf>,
+    /// Write what is expected to fail into this folder, laid out as the repository is. `crates/sim/redraw` runs this.
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["shrink", "plans", "prove"], hide = true)]
+    pub redraw: Option<PathBuf>,
     /// Count this known gap as a violation, to find and shrink the seeds that meet it.
     #[arg(long, value_name = "GAP")]
     pub forbid: Vec<Gap>,
@@ -149,11 +160,20 @@ pub fn run(args: Args) -> Result<bool> {
         let verdicts = args.plans.par_iter().with_max_len(1).map(|path| kept::play(path, args.seeds, args.trace));
         return pool.install(|| verdicts.try_reduce(|| true, |a, b| Ok(a && b)));
     }
-    let outcome = pool.install(|| seeds.map(|seed| run_seed(&args, seed)).reduce(Outcome::default, Outcome::and));
+    if !args.prove.is_empty() {
+        let verdicts = args.prove.par_iter().with_max_len(1).map(|path| kept::prove(path));
+        return pool.install(|| verdicts.try_reduce(|| true, |a, b| Ok(a && b)));
+    }
+    if let Some(folder) = &args.redraw {
+        return pool.install(|| redraw::run(args.seeds, folder));
+    }
+    let expected = Expected::built_in();
+    let outcomes = seeds.map(|seed| run_seed(&args, seed).less_expected(&args, &expected, seed));
+    let outcome = pool.install(|| outcomes.reduce(Outcome::default, Outcome::and));
 
     let tuning: String = args.tune.iter().map(|setting| format!(" --tune {setting}")).collect();
     let mut kinds: BTreeMap<&str, Vec<u64>> = BTreeMap::new();
-    for (seed, violation) in &outcome.violations {
+    for Failure { seed, violation, .. } in &outcome.violations {
         let seeds = kinds.entry(&violation.kind).or_default();
         seeds.push(*seed);
         if seeds.len() <= SHOWN_OF_A_KIND {
@@ -164,7 +184,7 @@ pub fn run(args: Args) -> Result<bool> {
     for (kind, seeds) in kinds {
         println!("{} of \"{kind}\", first in seeds {:?}", seeds.len(), &seeds[..seeds.len().min(24)]);
     }
-    let first = outcome.violations.first().map(|violation| violation.0);
+    let first = outcome.violations.first().map(|failure| failure.seed);
     let never_met = trial::never_met(args.seeds, &outcome.exercised).filter(|_| args.has_every_world());
     never_met.iter().for_each(|name| println!("faults had no effect: no seed met {name}"));
     let violations = outcome.violations.len() + never_met.iter().count();
@@ -182,10 +202,10 @@ struct Outcome {
     exercised: Counts,
     /// By known gap, how many seeds met it.
     excused: Counts,
-    /// By known issue, how many seeds failed as `expected` lists.
+    /// By kind, how many worlds failed as `expected` lists.
     expected_failures: Counts,
     /// In order of seed.
-    violations: Vec<(u64, Violation)>,
+    violations: Vec<Failure>,
 }
 
 impl Outcome {
@@ -197,6 +217,23 @@ impl Outcome {
         self.violations.extend(later.violations);
         self
     }
+
+    fn less_expected(mut self, args: &Args, expected: &Expected, seed: u64) -> Outcome {
+        // Other settings make another world of a seed.
+        if args.tune.is_empty() && args.forbid.is_empty() && args.has_every_world() {
+            for kind in expected.set_aside(&expected::seed_name(seed), &mut self.violations) {
+                *self.expected_failures.entry(kind).or_default() += 1;
+            }
+        }
+        // A long run shows its failures as they come.
+        self.violations.iter().for_each(|it| eprintln!("seed {seed} fails: {}", it.violation.kind));
+        self
+    }
+}
+
+/// How the worlds of a seed fail, whether or not that is expected.
+fn failures_of(seed: u64) -> Vec<Failure> {
+    run_seed(&Args::default(), seed).violations
 }
 
 fn run_seed(args: &Args, seed: u64) -> Outcome {
@@ -226,13 +263,6 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
         outcome = outcome.and(rewind(args, seed));
     }
     outcome.excused.values_mut().for_each(|plans| *plans = 1);
-    // Other settings make another world of a seed.
-    if args.tune.is_empty() && args.forbid.is_empty() && args.has_every_world() {
-        let issues = expected::set_aside(expected::EXPECTED_FAILURES, seed, &mut outcome.violations);
-        outcome.expected_failures = issues.into_iter().map(|issue| (issue.to_owned(), 1)).collect();
-    }
-    // A long run shows its failures as they come.
-    outcome.violations.iter().for_each(|(_, violation)| eprintln!("seed {seed} fails: {}", violation.kind));
     outcome
 }
 
@@ -242,7 +272,7 @@ fn rewind(args: &Args, seed: u64) -> Outcome {
             let exercised = count.map(|count| (rewinds::OUTCOME.to_owned(), count)).into_iter().collect();
             Outcome { exercised, ..Outcome::default() }
         }
-        Err(violation) => Outcome { violations: vec![(seed, violation)], ..Outcome::default() },
+        Err(violation) => Outcome { violations: vec![Failure { seed, violation, plan: None }], ..Outcome::default() },
     }
 }
 
@@ -250,15 +280,15 @@ fn count(met: &BTreeSet<impl Debug>) -> Counts {
     met.iter().map(|it| (format!("{it:?}"), 1)).collect()
 }
 
-fn run_plan(args: &Args, mut plan: Plan, earlier: &[(u64, Violation)]) -> Outcome {
+fn run_plan(args: &Args, mut plan: Plan, earlier: &[Failure]) -> Outcome {
     let seed = plan.seed;
     if args.shrink {
         // A seed has several plans, and only the first to fail in each way is of interest then.
         let violation =
-            trial::run(&plan, false).err().filter(|it| earlier.iter().all(|earlier| earlier.1.kind != it.kind));
+            trial::run(&plan, false).err().filter(|it| earlier.iter().all(|earlier| earlier.violation.kind != it.kind));
         let Some(violation) = violation else { return Outcome::default() };
-        plan = trial::shrink(plan, &violation.kind);
-        let kept = kept::Kept { kind: violation.kind, plan: plan.clone() };
+        let kept = shrink::shrink(Kept { kind: violation.kind, plan }, &|| true);
+        plan = kept.plan.clone();
         if let Some(Err(error)) = args.keep.as_ref().map(|folder| kept.write(&folder.join(kept.file_name()))) {
             eprintln!("{error:#}");
         }
@@ -268,78 +298,12 @@ fn run_plan(args: &Args, mut plan: Plan, earlier: &[(u64, Violation)]) -> Outcom
     }
     match trial::run(&plan, args.trace) {
         Ok(Summary { exercised, gaps }) => Outcome { exercised, excused: count(&gaps), ..Outcome::default() },
-        Err(violation) => Outcome { violations: vec![(seed, violation)], ..Outcome::default() },
+        Err(violation) => {
+            Outcome { violations: vec![Failure { seed, violation, plan: Some(plan) }], ..Outcome::default() }
+        }
     }
 }
 
 fn pick<T: Copy>(rng: &mut fastrand::Rng, choices: &[T]) -> T {
     choices[rng.usize(0..choices.len())]
-}
-
-/// The seeds that first showed some bugs. A change of timing can draw them anew, so each bug has a scripted case too.
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn assert_passes(first: u64) {
-        let (trace, shrink, keep, plans, forbid, without, only_quiet, tune, cores) = Default::default();
-        let outcome = run_seed(
-            &Args {
-                seeds: 1,
-                first,
-                trace,
-                shrink,
-                keep,
-                plans,
-                forbid,
-                without,
-                only_quiet,
-                only_pages: false,
-                tune,
-                cores,
-            },
-            first,
-        );
-        let is_met =
-            |it: &&expected::ExpectedFailure| it.seed == first && outcome.expected_failures.contains_key(it.issue);
-        let set_aside = expected::EXPECTED_FAILURES.iter().filter(is_met).map(|it| it.kind.to_owned());
-        let kinds = outcome.violations.iter().map(|it| it.1.kind.clone()).chain(set_aside);
-        assert_eq!(Vec::from_iter(kinds), [""; 0], "seed {first}");
-    }
-
-    #[test]
-    fn the_seeds_that_left_out_a_reading_cut_an_excursion_welcomed_a_copy_and_showed_a_wrong_fleet_pass() {
-        [99_310_264, 99_317_500, 99_304_567, 99_306_768].into_iter().for_each(assert_passes);
-    }
-
-    /// A change of timing drew this anew before it had been traced.
-    #[test]
-    fn the_seed_that_had_a_stale_depot_passes() {
-        assert_passes(101_005_422);
-    }
-
-    #[test]
-    fn the_seeds_in_which_a_depot_gave_a_run_another_id_than_the_roots_pass() {
-        [472, 703, 1333, 1573, 320_224, 320_230, 331_117].into_iter().for_each(assert_passes);
-    }
-
-    #[test]
-    fn the_seed_with_a_fast_boot_that_moved_a_rule_passes() {
-        assert_passes(77_100_068);
-    }
-
-    #[test]
-    fn the_seed_that_left_a_reading_out_of_the_archive_passes() {
-        assert_passes(102_007_809);
-    }
-
-    #[test]
-    fn the_seed_that_welcomed_a_copy_passes() {
-        assert_passes(101_006_714);
-    }
-
-    #[test]
-    fn the_seed_that_reset_a_depot_with_no_lost_disk_passes() {
-        assert_passes(101_023_134);
-    }
 }

@@ -8,7 +8,6 @@ use tiertrack_protocol::Tuning;
 use tiertrack_query::{Millis, Reading};
 
 use super::action::Action;
-use super::clock::DAY;
 use super::gap::Gaps;
 use super::pages::OnCall;
 use super::plan::{Ending, Plan};
@@ -53,6 +52,20 @@ pub struct Violation {
     pub details: String,
 }
 
+/// A violation, and where it came from.
+pub struct Failure {
+    pub seed: u64,
+    pub violation: Violation,
+    /// The worlds of [`super::rewinds`] have none.
+    pub plan: Option<Plan>,
+}
+
+impl Failure {
+    pub fn of(plan: Plan) -> Option<Failure> {
+        run(&plan, false).err().map(|violation| Failure { seed: plan.seed, violation, plan: Some(plan) })
+    }
+}
+
 pub fn run(plan: &Plan, trace: bool) -> Result<Summary, Violation> {
     guard(|| {
         let mut world = World::new(plan.clone(), trace)?;
@@ -74,24 +87,6 @@ pub fn guard<T>(work: impl FnOnce() -> Result<T>) -> Result<T, Violation> {
         kind: error.root_cause().to_string().split(':').next().unwrap_or_default().to_owned(),
         details: error.chain().rev().map(|cause| cause.to_string()).collect::<Vec<_>>().join("\n    "),
     })
-}
-
-/// The plan without whichever steps, queries and rules the violation does not need.
-pub fn shrink(mut plan: Plan, kind: &str) -> Plan {
-    let simplify = |plan: Plan, change: &dyn Fn(&mut Plan)| {
-        let mut simpler = plan.clone();
-        change(&mut simpler);
-        if run(&simpler, false).is_err_and(|violation| violation.kind == kind) { simpler } else { plan }
-    };
-    for step in (0..plan.steps.len()).rev() {
-        plan = simplify(plan, &|plan| _ = plan.steps.remove(step));
-    }
-    for name in Vec::from_iter(plan.questions.keys().chain(plan.rules.keys()).cloned()) {
-        plan = simplify(plan, &|plan| _ = (plan.questions.remove(&name), plan.rules.remove(&name)));
-    }
-    plan = simplify(plan, &|plan| plan.unruly_sensors = false);
-    plan = simplify(plan, &|plan| plan.retention = 400 * DAY);
-    simplify(plan, &|plan| plan.rebuilt_at_rest = None)
 }
 
 pub(super) fn play(world: &mut World) -> Result<()> {

@@ -7,7 +7,7 @@ use tiertrack_query::Reading;
 use tiertrack_root::{Change, Command, Outcome};
 
 use super::fixtures::wipe;
-use super::{HOME, after, calm, network, with_default_tuning};
+use super::{HOME, after, calm, network};
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH};
 use crate::oracle::Edit;
@@ -26,12 +26,6 @@ fn a_week_offline_is_caught_up_in_steps_and_counted_exactly() {
     if let Err(violation) = trial::run(&plan, false) {
         panic!("{}", violation.details);
     }
-}
-
-/// The depot learns of a sensor at one hub, logs it, and falls back to its old hub, which was cut off meanwhile.
-#[test]
-fn a_depot_does_not_report_under_a_layout_that_lacks_a_sensor_it_has_learned_of() {
-    assert!(trial::run(&with_default_tuning(1_405_924), false).is_ok());
 }
 
 /// The old hub wakes long afterwards to a heartbeat from before the change, and so takes itself to be up to date.
@@ -59,14 +53,6 @@ fn a_hub_that_wakes_with_a_layout_that_lacks_a_sensor_is_refused_too() {
         after(&mut world, Action::Start { node: Node::Depot(1) }, 0);
         after(&mut world, Action::Mend { node: HOME }, 40_000);
         world.look(true).unwrap();
-    }
-}
-
-/// Each restarts a depot with its clock set back, so that log time leaves out the downtime.
-#[test]
-fn a_restart_does_not_hide_a_quiet_sensor() {
-    for seed in [6416, 17750, 29122, 40715, 59319, 61652] {
-        assert!(trial::run(&Plan::random(seed), false).is_ok(), "seed {seed}");
     }
 }
 
@@ -111,7 +97,6 @@ fn a_disk_lost_before_its_depot_hears_of_a_query_leaves_no_ended_window_held() {
         world.look(true).unwrap();
         assert!(world.shown.1.current_rows && world.shown.0.sources[0].reset_at.is_some());
     }
-    assert!(trial::run(&Plan::random(42027), false).is_ok());
 }
 
 /// Its first windows have ended before any depot hears of it, which random plans meet once in thousands of seeds.
@@ -124,26 +109,6 @@ fn a_query_that_is_committed_late_is_filled_in_from_the_log() {
     world.run_for(40_000).unwrap();
     world.look(true).unwrap();
     assert!(world.shown.0.answers[1].rows[0].settled);
-}
-
-/// A relative sum whose parts nearly cancel, so that the first narrowing is not enough.
-#[test]
-fn a_row_that_stays_held_is_narrowed_again() {
-    assert!(trial::run(&Plan::random(71369), false).is_ok());
-}
-
-/// Its depot moves on a lost packet, which used to hold a minimum that was merged at the hub.
-#[test]
-fn a_move_holds_no_minimum() {
-    assert!(trial::run(&Plan::random(59164), false).is_ok());
-}
-
-/// Each changes the queries, which used to count every depot's part of a wide maximum again, so that it never fell.
-#[test]
-fn a_wide_maximum_still_falls_after_a_change_of_queries() {
-    for seed in [36, 57, 60, 78] {
-        assert!(trial::run(&Plan::random(seed), false).is_ok(), "{seed}");
-    }
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //! does any other.
 //!
 //! A test whose name begins with `known_issue_` is of a bug that is still open. It ends by asserting what is promised, and is expected
-//! to fail just there. Once its bug is fixed, take away its `should_panic`, its prefix and its file in `docs/known-issues`.
+//! to fail just there. If it passes, `./test` only says so, since a change of timing can hide a bug.
+//! Once its bug is fixed, take away its `should_panic`, its prefix and its file in `docs/known-issues`.
 
 mod absent_neighbours;
 mod answers;
@@ -208,18 +209,6 @@ fn cellular(plan: Plan) -> World {
     world
 }
 
-/// Each broke promise 6 in a long run of seeds. Any change to the protocol gives them other timings, so the tests that
-/// follow pin their causes.
-#[test]
-fn seeds_that_once_left_a_depot_stale_pass() {
-    for seed in [
-        6915, 8169, 12961, 22053, 29383, 40516, 43168, 51954, 66789, 78723, 83858, 93970, 99395, 102_956, 120_954,
-        303_185, 408_209, 597_395,
-    ] {
-        assert!(super::trial::run(&Plan::random(seed), false).is_ok(), "seed {seed}");
-    }
-}
-
 #[test]
 fn a_depot_that_misses_its_hubs_report_does_not_wait_for_the_next_beat() {
     let mut world = network(1, 2);
@@ -280,15 +269,6 @@ fn depots_leave_a_paused_hub_though_the_leader_is_behind() {
     assert!(world.shown.0.sources.iter().all(|source| source.hub != "h0"));
 }
 
-/// In each a depot gave 3 s to a home that had died or was slow to reach, while another hub was connected.
-#[test]
-fn the_first_hub_that_is_asked_has_little_time_to_answer() {
-    for seed in [1_043_761, 1_055_935] {
-        let plan = with_default_tuning(seed);
-        assert!(super::trial::run(&plan, false).is_ok(), "seed {seed}");
-    }
-}
-
 /// It finds the new hub within 5 s, and is called there once a report is overdue.
 #[test]
 fn a_depot_that_is_welcomed_over_a_slow_path_goes_on_looking() {
@@ -313,47 +293,6 @@ fn a_depot_that_is_welcomed_over_a_slow_path_goes_on_looking() {
     }
 }
 
-fn with_default_tuning(seed: u64) -> Plan {
-    let (plan, Tuning { beat, beats_per_heartbeat, limit_ppm, .. }) = (Plan::random(seed), Tuning::default());
-    Plan { tuning: Tuning { beat, beats_per_heartbeat, limit_ppm, ..plan.tuning }, ..plan }
-}
-
-/// A new leader was told of a depot by a hub that had not yet heard from it, and forgot when it had last confirmed in.
-#[test]
-fn a_move_just_after_a_change_of_leader_does_not_make_a_depot_stale_early() {
-    assert!(super::trial::run(&Plan::random(12_038_949), false).is_ok());
-}
-
-#[test]
-fn depots_that_are_called_home_one_after_another_do_not_keep_the_first_from_being_adopted() {
-    let outcome = super::trial::run(&Plan::random(755).with_copy().with_rules().with_archive(), false);
-    assert_eq!(outcome.err().map(|it| it.details), None);
-}
-
-/// The heartbeat that lacked three reports acknowledged the one before them, and passed for an answer.
-#[test]
-fn a_heartbeat_that_acknowledges_only_an_older_report_shows_the_way_up_to_be_slow() {
-    assert!(super::trial::run(&Plan::random(13_028_804), false).is_ok());
-}
-
-/// A report that had waited for budget made a depot seem current, so the root forgot the throttled hub where it waited.
-#[test]
-fn a_late_report_does_not_clear_the_hub_that_holds_a_depot_up() {
-    for seed in [63307, 89544] {
-        assert!(super::trial::run(&Plan::random(seed), false).is_ok(), "seed {seed}");
-    }
-}
-
-/// In each, a depot was stale for the limit's sake while its hub was not named.
-#[test]
-fn under_a_tight_limit_every_hub_that_holds_a_depot_up_is_named() {
-    for seed in [20211, 21461, 21977, 23039, 24467] {
-        let plan = Plan::random(seed);
-        let plan = Plan { tuning: Tuning { limit_ppm: 6000, ..plan.tuning }, ..plan };
-        super::trial::run(&plan, false).unwrap_or_else(|violation| panic!("seed {seed}: {}", violation.details));
-    }
-}
-
 #[test]
 fn a_hub_can_afford_to_redial_under_a_tight_limit() {
     let tuning = Tuning { limit_ppm: 6000, ..Tuning::default() };
@@ -373,12 +312,6 @@ fn probes_of_followers_do_not_use_up_what_a_hub_is_saving_to_dial_the_leader() {
     after(&mut world, Action::cut(HOME, Some(leader)), 10_000);
     after(&mut world, Action::Mend { node: HOME }, 30_000);
     assert!(world.relays[0].process.as_ref().unwrap().status().root.is_some());
-}
-
-/// It restarts 8 s behind, and then waits for half a minute at a hub that is throttled.
-#[test]
-fn a_depot_corrects_its_clock_while_it_waits_for_a_welcome() {
-    assert!(super::trial::run(&Plan::random(1_024_343), false).is_ok());
 }
 
 /// Its link is back for one report, just after a sensor's last reading. The oracle times that sensor by the true clock.
@@ -531,12 +464,6 @@ fn with_a_heartbeat_in_every_beat_depots_move_before_they_are_stale_when_both_st
 fn known_issue_a_depot_is_stale_if_both_standbys_fail_with_its_hub_and_a_report() {
     let found = stale_after_a_failure_with(2, Tuning::default().beats_per_heartbeat);
     assert!(found.is_empty(), "a depot with a path is stale");
-}
-
-/// Its home has yet to hear that it left, and so welcomes it without a lookup.
-#[test]
-fn a_guest_does_not_go_home_to_a_hub_that_hears_the_root_late() {
-    assert!(super::trial::run(&with_default_tuning(1_016_283), false).is_ok());
 }
 
 /// The answer to a lookup that was made for one visit can make the next seem prompt.

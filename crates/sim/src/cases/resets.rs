@@ -256,26 +256,6 @@ fn an_image_from_just_before_a_reset_archives_only_what_counted() {
     outcome(world);
 }
 
-/// The seed that showed it. The script above does not meet the case.
-#[test]
-fn an_image_archives_none_of_its_later_readings_with_the_log_that_it_shares() {
-    let args = crate::Args {
-        keep: None,
-        plans: Vec::new(),
-        only_quiet: false,
-        only_pages: false,
-        without: Vec::new(),
-        seeds: 1,
-        first: 7_001_510,
-        trace: false,
-        shrink: false,
-        forbid: vec![],
-        tune: vec![],
-        cores: Some(1),
-    };
-    assert!(crate::run(args).unwrap());
-}
-
 /// The depot's own disk lost some of its outage to damage, and logged the rest again. The image has all of it.
 #[test]
 fn an_image_from_just_before_a_reset_brings_back_what_damage_kept_from_counting() {
