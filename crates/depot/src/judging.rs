@@ -163,16 +163,14 @@ impl<'a, L: Log> Judge<'a, L> {
         let numbering = &self.depot.numbering;
         let stay_of = |no: SensorNo| numbering.relabels.stay(&no)[0];
         let has_left = |no| self.depot.has_left(no);
+        let was_retired = |no| self.depot.retired_at(numbering.relabels.last(no)).is_some_and(|at| incoming.time > at);
         match self.depot.place(incoming.sensor, incoming.time, self.origin) {
             Place::Here => {
                 let last = numbering.all_of_name(incoming.sensor).last().copied();
                 let number = own.filter(|&own| !has_left(own)).or_else(|| numbering.working(incoming.sensor));
                 // It may have left, come back and been retired.
                 let number = number.or(last.filter(|_| own.is_some() || self.origin == Origin::Rescued));
-                let is_over = |no| {
-                    self.depot.retired_at(numbering.relabels.last(no)).is_some_and(|at| incoming.time > at)
-                        && self.origin != Origin::Accepted
-                };
+                let is_over = |no| was_retired(no) && self.origin != Origin::Accepted;
                 // A broker may have queued it before its sensor was retired, and its publisher cannot be told.
                 let was_working = |&no: &SensorNo| self.depot.retired_at(no) >= Some(incoming.time) && !has_left(no);
                 number
@@ -180,7 +178,13 @@ impl<'a, L: Log> Judge<'a, L> {
                     .map(|no| (no, is_over(no).then_some(Doubt::Retired)))
                     .ok_or_else(|| rejected(Reason::RetiredSensor, "this sensor is retired"))
             }
-            Place::Under(last) => Ok((own.filter(|&own| stay_of(own) == stay_of(last)).unwrap_or(last), None)),
+            // A sensor that was retired and brought back may have another owner, who has no claim to its earlier readings.
+            Place::Under(last) => {
+                let is_right = |&own: &SensorNo| {
+                    stay_of(own) == stay_of(last) || self.depot.share_a_stay(own, last) && !was_retired(own)
+                };
+                Ok((own.filter(is_right).unwrap_or(last), None))
+            }
             // The log may have yet to hear of the last number.
             Place::Pending(last, doubt) => Ok((own.unwrap_or(last), Some(doubt))),
             Place::Gone(depot) => {

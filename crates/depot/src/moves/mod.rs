@@ -56,7 +56,8 @@ impl<L: Log> Depot<L> {
         }
         match (&latest.left, origin) {
             (None, _) if latest.came < Some(time) || origin.waives(Doubt::Move) => Place::Here,
-            (None, Origin::Gateway | Origin::Broker) if self.numbering.working(name).is_none() => Place::Here,
+            // A gateway is told that the sensor is retired. A broker's reading may count all the same, so the other stays are asked.
+            (None, Origin::Gateway) if self.numbering.working(name).is_none() => Place::Here,
             (None, _) => Place::Pending(last, Doubt::Move),
             (Some(left), Origin::Gateway | Origin::Passed) => Place::Gone(&left.now_at.1),
             // A broker that both depots share goes on sending the sensor's readings for good.
@@ -83,6 +84,12 @@ impl<L: Log> Depot<L> {
         let is_open = |stay: &Stay| stay.left.as_ref().is_none_or(|left| left.version > self.log.tip().facts.released);
         stays_of(&self.numbering, self.name_of(sensor))
             .any(|(numbers, stay)| numbers.contains(&sensor) && Some(time) <= stay.came && is_open(stay))
+    }
+
+    /// Whether no move came between two numbers of a name. A retirement may have.
+    pub(crate) fn share_a_stay(&self, one: SensorNo, other: SensorNo) -> bool {
+        stays_of(&self.numbering, self.name_of(one))
+            .any(|(numbers, _)| numbers.contains(&one) && numbers.contains(&other))
     }
 
     pub(crate) fn latest_stay(&self, name: &str) -> Option<&Stay> {

@@ -1,7 +1,7 @@
 //! Sensors that move to another depot, and perhaps back. The truck is the first sensor of the first depot.
 
-use tiertrack_depot::{Incoming, Origin, Receipt};
-use tiertrack_query::{Millis, Reading, SensorNo, Time};
+use tiertrack_depot::{Incoming, Origin, Place, Receipt};
+use tiertrack_query::{Log, Millis, Reading, SensorNo, Time};
 
 use super::fixtures::{COLD, ROOT, WARM, count, excursion_starts, hushed, now, play, put_rule};
 use super::{after, calm};
@@ -270,4 +270,41 @@ fn a_pending_reading_counts_in_the_last_stay_of_a_sensor_that_came_back_and_was_
     let retire = Action::RetireSensor { depot: 0, sensor: number_at(&world, 0) };
     play(&mut world, &[(retire, 10_000), (Action::Mend { node: NEW }, 40_000)]);
     assert_eq!(at_rest(&mut world), [(1, 0), (0, 0), (0, 0)]);
+}
+
+#[test]
+fn a_brokers_repeat_counts_once_though_its_sensor_was_moved_and_then_retired() {
+    let mut world = hushed(plan());
+    world.has_own_checker = true;
+    let time = now(&world);
+    send(&mut world, 0, &[(time, COLD)]);
+    move_truck(&mut world, (0, 1), 10_000);
+    let sensor = number_at(&world, 1);
+    after(&mut world, Action::RetireSensor { depot: 1, sensor }, 10_000);
+    let site = &mut world.sites[1];
+    let queue = [time, time + 1].map(|time| Ok(Incoming { sensor: TRUCK, time, value: COLD }));
+    site.process.as_mut().unwrap().ingest_from(site.clock.now(world.now), Origin::Broker, queue, true).unwrap();
+    world.run_for(30_000).unwrap();
+    let sources = world.control.answers(world.now, None).unwrap().sources;
+    assert_eq!(Vec::from_iter(sources.iter().map(|it| (it.readings, it.pending))), [(1, 0), (1, 0), (0, 0)]);
+}
+
+#[test]
+fn an_offered_reading_stays_its_owners_though_the_next_owner_has_moved_the_sensor_away() {
+    let mut world = hushed(plan());
+    world.has_own_checker = true;
+    let before = now(&world);
+    after(&mut world, Action::RetireSensor { depot: 0, sensor: 0 }, 10_000);
+    after(&mut world, Action::BringBackSensor { depot: 0, sensor: 0 }, 10_000);
+    let (since, next_owners) = (now(&world), number_at(&world, 0) as SensorNo);
+    // It waits for a broker's queue, so the stay is not released yet.
+    world.sites[0].process.as_mut().unwrap().note_queue_taken(0);
+    move_truck(&mut world, (0, 1), 3000);
+    let place = world.sites[0].process.as_ref().unwrap().place(TRUCK, before, Origin::Offered);
+    assert_eq!(place, Place::Under(next_owners));
+    let site = &mut world.sites[0];
+    let branch = [before, since].map(|time| Reading { sensor: 0, time, value: COLD });
+    site.process.as_mut().unwrap().offer(site.clock.now(world.now), Origin::Offered, None, &branch).unwrap();
+    let last_time = |no: SensorNo| site.disk().tip().last[usize::from(no)].map(|it| it.time);
+    assert_eq!([0, next_owners].map(last_time), [Some(before), Some(since)]);
 }
