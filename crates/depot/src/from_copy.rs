@@ -5,12 +5,16 @@ use tiertrack_protocol::message::WantValues;
 use tiertrack_query::{Evaluator, Floor, Layout, Log, MeasureNo, MemoryLog, Record, Spans};
 
 use super::rebase::replayable;
-use super::snapshots::Snapshots;
+use super::snapshots::{ConvertTotals, Snapshots};
 
 /// `None` if what was fetched is not enough. It may take a second or two, and the copy may be a thief's.
-pub fn values_from_copy(WantValues { cursor, config, .. }: &WantValues, fetched: Fetched) -> Option<Spans<MeasureNo>> {
+pub fn values_from_copy(
+    WantValues { cursor, config, .. }: &WantValues,
+    fetched: Fetched,
+    convert: ConvertTotals,
+) -> Option<Spans<MeasureNo>> {
     let mut log = MemoryLog::new();
-    let (base, batches) = replayable(&log, fetched).ok()??;
+    let (base, batches) = replayable(&log, fetched, convert).ok()??;
     log.rebase(-1, Some(&base).filter(|base| base.time >= 0), &batches).ok()?;
     log.append(cursor.time.max(log.last_time().unwrap_or(0)), 0, &[]).ok()?;
     let (snapshots, layout) =

@@ -147,7 +147,9 @@ impl<L: Log> Depot<L> {
             let Some(fetched) = self.fetcher.take(fetch) else { continue };
             self.holes.fetching.remove(&end);
             let gaps = self.log.gaps().len();
-            match replayable(&self.log, fetched).and_then(|it| it.map_or(Ok(false), |it| self.fill(&it.0, it.1))) {
+            match replayable(&self.log, fetched, self.convert_totals)
+                .and_then(|it| it.map_or(Ok(false), |it| self.fill(&it.0, it.1)))
+            {
                 Ok(true) => {
                     // A hub passes over what a depot lacks, and looks again only in a new session.
                     if self.log.gaps().len() < gaps {

@@ -95,7 +95,7 @@ pub use self::requests::Searched;
 use self::session::Session;
 pub use self::silence::LastReading;
 use self::snapshots::Snapshots;
-pub use self::snapshots::totals_to_bytes;
+pub use self::snapshots::{ConvertTotals, totals_to_bytes};
 use self::standing::Standing;
 use self::supply::Supplier;
 pub use self::supply::extract;
@@ -185,6 +185,7 @@ pub struct Depot<L> {
     session: Option<Session>,
     rest: rest::Rest,
     snapshots: Snapshots,
+    convert_totals: ConvertTotals,
     looking_back: LookingBack,
     filler: filling::Filler,
     rejections: RejectionLog,
@@ -269,6 +270,7 @@ impl<L: Log> Depot<L> {
             session: None,
             rest: Default::default(),
             snapshots: Snapshots::load(&log),
+            convert_totals: std::convert::identity,
             looking_back: LookingBack::new(config.look_back),
             filler: filling::Filler::new(config.look_back),
             rejections: RejectionLog::default(),

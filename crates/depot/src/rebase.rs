@@ -19,6 +19,7 @@ use super::Depot;
 use super::fetch::{FetchId, Fetched, Want};
 use super::full_disk::is_full;
 use super::numbering::Numbering;
+use super::snapshots::ConvertTotals;
 use super::standing::Standing;
 
 const RECORDS_AT_ONCE: usize = 10_000;
@@ -57,6 +58,11 @@ pub(super) enum Rebuilding {
 }
 
 impl<L: Log> Depot<L> {
+    /// Lets it be rebuilt from totals that an earlier release gave its hubs.
+    pub fn converting_totals(self, convert_totals: ConvertTotals) -> Self {
+        Depot { convert_totals, ..self }
+    }
+
     /// Takes the next step towards a log that has this cursor.
     pub(super) fn rebuild(&mut self, now: Now, cursor: Cursor) -> io::Result<Rebuilding> {
         let (mark, time) = (cursor.mark(), cursor.time);
@@ -83,7 +89,7 @@ impl<L: Log> Depot<L> {
             return self.switch_to(now, (cursor, mark, time), if had_more { sure } else { likely }, *found);
         }
         self.fetcher.note_other_disk();
-        let Some(found) = replayable(&self.log, fetched)? else {
+        let Some(found) = replayable(&self.log, fetched, self.convert_totals)? else {
             self.holes.add(now.mono, mark);
             return self.rebuild(now, cursor);
         };
@@ -238,7 +244,11 @@ fn in_batches(logged_at: Time, boot: u64, records: &[Record]) -> impl Iterator<I
 }
 
 /// The end of what was fetched, from as far back as it can be replayed. `None` if a hole leaves nowhere to start.
-pub(super) fn replayable(log: &dyn Log, fetched: Fetched) -> io::Result<Option<(Base, Vec<Batch>)>> {
+pub(super) fn replayable(
+    log: &dyn Log,
+    fetched: Fetched,
+    convert: ConvertTotals,
+) -> io::Result<Option<(Base, Vec<Batch>)>> {
     let Fetched { shared, totals, stretches, holes } = fetched;
     let mut own = Vec::new();
     let base = match (shared, totals) {
@@ -252,7 +262,10 @@ pub(super) fn replayable(log: &dyn Log, fetched: Fetched) -> io::Result<Option<(
             Some(log.base_at(time - 1)?)
         }
         (Some(time), _) => Some(log.base_at(time)?),
-        (_, Some(totals)) => Base::from_bytes(&totals.bytes).filter(|base| base.tip.mark == totals.mark),
+        (_, Some(totals)) => {
+            let base = Base::from_bytes(&totals.bytes).filter(|base| base.tip.mark == totals.mark);
+            base.map(|base| Base { totals: base.totals.map(convert), ..base })
+        }
         _ => holes.is_empty().then(Base::default),
     };
     // Every record may be signed, and those before the first be left out.

@@ -215,7 +215,8 @@ impl<L: Log> Depot<L> {
         } else if fetched.shared <= Some(cursor.time) {
             return Ok((None, fetched.stretches.into_iter().flat_map(|stretch| stretch.batches).collect()));
         }
-        Ok(replayable(&self.log, fetched)?.map_or((None, Vec::new()), |(base, batches)| (Some(base), batches)))
+        Ok(replayable(&self.log, fetched, self.convert_totals)?
+            .map_or((None, Vec::new()), |(base, batches)| (Some(base), batches)))
     }
 }
 

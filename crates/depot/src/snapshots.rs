@@ -12,8 +12,8 @@ use tiertrack_query::{Evaluator, Layout, Log, Millis, SavedEvaluator, Time, is_g
 
 use tiertrack_protocol::Cursor;
 
-/// Totals of another format are ignored. Raise this whenever [`SavedEvaluator`] or [`Cursor`] changes.
-const TOTALS_VERSION: u8 = 6;
+/// Totals of another format are ignored, so an earlier release's must be converted first.
+const TOTALS_VERSION: u8 = 7;
 /// Totals are saved once the root has confirmed this much more log time, or this many more readings. Both are a small
 /// part of a segment, which holds about 35 minutes or 80,000 readings.
 const SAVE_AFTER: (Millis, u64) = (60_000, 10_000);
@@ -22,6 +22,9 @@ const SAVE_AFTER: (Millis, u64) = (60_000, 10_000);
 const WHEN_QUIET: (i64, Millis) = (500, 60_000);
 /// A save writes a block more than it holds.
 const BLOCK: i64 = 4096;
+
+/// Gives totals in this release's format. Hubs and the archive keep them as they were written, by whichever release.
+pub type ConvertTotals = fn(Vec<u8>) -> Vec<u8>;
 
 pub fn totals_to_bytes(cursor: Cursor, evaluator: &SavedEvaluator) -> Vec<u8> {
     postcard::to_stdvec(&(TOTALS_VERSION, cursor, evaluator)).expect("totals can be serialised")

@@ -1,5 +1,5 @@
-//! Hubs and the archive keep records, the history's entries and depots' totals as they were written, and nothing converts those.
-//! So the live types must still read their bytes.
+//! Hubs and the archive keep records, the history's entries and logs' facts as they were written, and nothing converts those. A hub also
+//! reads the cursor at the head of a depot's totals. So the live types must still read their bytes.
 
 use std::collections::BTreeSet;
 
@@ -21,7 +21,7 @@ impl Comparison {
         let parts = match (old.clone(), live.clone()) {
             (Shape::Named(old), Shape::Named(live)) => {
                 if self.seen.insert((old, live)) {
-                    self.assert_reads(&Release::V0_4.shapes().0[old], &self.live.0[live], old);
+                    self.assert_reads(&Release::V0_5.shapes().0[old], &self.live.0[live], old);
                 }
                 return;
             }
@@ -41,7 +41,7 @@ impl Comparison {
 fn what_is_never_converted_has_gained_only_variants_at_the_end() {
     let mut comparison =
         Comparison { live: Box::leak(Shapes::parse(live_shapes().leak()).into()), seen: BTreeSet::new() };
-    for name in ["Records", "HistoryEntry", "Totals"] {
+    for name in ["Records", "HistoryEntry", "Facts", "Cursor"] {
         comparison.assert_reads(&Shape::Named(name), &Shape::Named(name), name);
     }
     assert!(comparison.seen.contains(&("Catalog", "Catalog")));

@@ -45,6 +45,7 @@ pub use self::value::Value;
 static SHAPES: LazyLock<Shapes> =
     LazyLock::new(|| Shapes::parse(concat!(include_str!("../shapes/0.3.0.txt"), include_str!("../shapes/0.1.0.txt"))));
 static SHAPES_OF_0_4: LazyLock<Shapes> = LazyLock::new(|| Shapes::parse(include_str!("../shapes/0.4.0.txt")));
+static SHAPES_OF_0_5: LazyLock<Shapes> = LazyLock::new(|| Shapes::parse(include_str!("../shapes/0.5.0.txt")));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Release {
@@ -52,12 +53,17 @@ enum Release {
     V0_2,
     V0_3,
     V0_4,
+    V0_5,
 }
 
 impl Release {
     /// Those of 0.3.0 also describe the releases before it.
     fn shapes(self) -> &'static Shapes {
-        if self == Release::V0_4 { &SHAPES_OF_0_4 } else { &SHAPES }
+        match self {
+            Release::V0_1 | Release::V0_2 | Release::V0_3 => &SHAPES,
+            Release::V0_4 => &SHAPES_OF_0_4,
+            Release::V0_5 => &SHAPES_OF_0_5,
+        }
     }
 
     /// Reads the type that has this name in [`Release::shapes`].

@@ -61,7 +61,7 @@ fn make_up(release: Release, shape: &Shape, field: &str, depth: usize, random: &
 
 fn assert_fits<T: DeserializeOwned>(name: &'static str) {
     for (release, seed) in
-        [Release::V0_3, Release::V0_4].into_iter().flat_map(|it| (0..2000).map(move |seed| (it, seed)))
+        [Release::V0_3, Release::V0_4, Release::V0_5].into_iter().flat_map(|it| (0..2000).map(move |seed| (it, seed)))
     {
         let mut bytes = Vec::new();
         make_up(release, &Shape::Named(name), "", 0, &mut SmallRng::seed_from_u64(seed), &mut bytes);
@@ -89,7 +89,7 @@ fn any_note_and_totals_fit() {
 
 #[test]
 fn every_step_names_a_stored_struct_or_enum() {
-    for (release, steps) in steps::ALL {
+    for &(release, steps) in steps::ALL {
         for (name, _) in steps {
             assert!(matches!(release.shapes().0.get(name), Some(Shape::Record(_) | Shape::Enum(_))), "{name}");
         }

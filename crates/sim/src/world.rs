@@ -491,7 +491,8 @@ impl World {
         self.perform(Node::Hub(hub), effects)?;
         let Relay { process: Some(process), clock, .. } = &mut self.relays[hub] else { return Ok(()) };
         let Some(hub::Rebuild { want, fetched }) = process.next_rebuild() else { return Ok(()) };
-        let effects = process.rebuilt(clock.now(self.now), &want, tiertrack_depot::values_from_copy(&want, fetched));
+        let effects =
+            process.rebuilt(clock.now(self.now), &want, tiertrack_depot::values_from_copy(&want, fetched, |it| it));
         self.perform_at_hub(hub, &Arrival::Tick, effects)
     }
 

@@ -22,19 +22,22 @@ use self::rewriting::Rewriting;
 use crate::shape::Shape;
 use crate::{Error, Release, SHAPES, Value, decode};
 
-/// Beside such a note, the segments are already as this release would have written them.
 const NOTE_OF_0_4: u8 = 8;
+/// Release 0.4.0 wrote the same, with fewer variants.
+const TOTALS_OF_0_5: u8 = 6;
 
 /// Opens a depot's log, after converting what is of an earlier release. Says whether anything was. It may be interrupted anywhere.
 pub fn open(folder: &Path) -> io::Result<(DiskLog, bool)> {
     let mut log = DiskLog::open(folder)?;
     let note = log.note().map(stored_note).transpose()?.flatten();
-    let totals = log.totals()?.as_deref().map(stored_totals).transpose()?.flatten();
+    let saved = log.totals()?.unwrap_or_default();
+    let (totals, are_totals_recent) = (stored_totals(&saved)?, saved.starts_with(&[TOTALS_OF_0_5]));
     if note.is_none() && totals.is_none() {
         return Ok((log, false));
     }
     tracing::info!("converting the files of an earlier release");
-    if log.note().is_some_and(|note| note.starts_with(&[NOTE_OF_0_4])) {
+    // Since 0.4.0, the segments are already as this release would have written them. Totals are converted only once they are.
+    if are_totals_recent || log.note().is_some_and(|note| note.first() >= Some(&NOTE_OF_0_4)) {
         return replace_note_and_totals(&mut log, note, totals).map(|()| (log, true));
     }
     let gaps = log.gaps();
@@ -123,6 +126,7 @@ pub fn note(old: &[u8]) -> Result<Option<Vec<u8>>, Error> {
 
 fn stored_note(old: &[u8]) -> Result<Option<Value>, Error> {
     let value = match old.split_first() {
+        Some((9, bytes)) => Release::V0_5.decode("SavedConfig", bytes),
         Some((&NOTE_OF_0_4, bytes)) => Release::V0_4.decode("SavedConfig", bytes),
         Some((7, bytes)) => Release::V0_3.decode("SavedConfig", bytes),
         Some((6, bytes)) => Release::V0_2.decode("SavedConfig", bytes),
@@ -160,8 +164,15 @@ fn first_note(bytes: &[u8]) -> Result<Value, Error> {
 
 type Totals = (Cursor, SavedEvaluator);
 
+/// Totals in this release's format. Any that cannot be read are given back as they are, and a depot ignores those.
+pub fn totals(old: Vec<u8>) -> Vec<u8> {
+    let read = stored_totals(&old).ok().flatten().and_then(|stored| stored.read::<Totals>().ok());
+    read.map_or(old, |(cursor, evaluator)| tiertrack_depot::totals_to_bytes(cursor, &evaluator))
+}
+
 fn stored_totals(old: &[u8]) -> Result<Option<Value>, Error> {
     match old.split_first() {
+        Some((&TOTALS_OF_0_5, bytes)) => Release::V0_5.decode("Totals", bytes).map(Some),
         Some((5, bytes)) => Release::V0_3.decode("Totals", bytes).map(Some),
         Some((4, bytes)) => Release::V0_2.decode("Totals", bytes).map(Some),
         _ => Ok(None),

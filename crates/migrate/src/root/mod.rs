@@ -2,6 +2,8 @@
 
 mod last_reports;
 #[cfg(test)]
+mod recorded;
+#[cfg(test)]
 mod sliding;
 mod with_reports;
 
@@ -15,8 +17,15 @@ use tiertrack_root::{Change, Command, Outcome, Reached, Remnant, State};
 
 use crate::{Error, Release, Value, first_release};
 
-/// Those of 0.2.0 and 0.3.0. A log of 0.3.0 may still begin with entries of 0.2.0.
-const LOG_VERSIONS: [u64; 2] = [11, 12];
+fn release_of_log(version: u64) -> Result<Release, Error> {
+    match version {
+        11 => Ok(Release::V0_2),
+        12 => Ok(Release::V0_3),
+        13 => Ok(Release::V0_4),
+        14 => Ok(Release::V0_5),
+        _ => Err(Error::new(format!("no release wrote a log of format {version}"))),
+    }
+}
 
 fn release_of(snapshot: &[u8]) -> Option<Release> {
     match snapshot.first()? {
@@ -24,6 +33,7 @@ fn release_of(snapshot: &[u8]) -> Option<Release> {
         12 => Some(Release::V0_2),
         13 => Some(Release::V0_3),
         14 => Some(Release::V0_4),
+        15 => Some(Release::V0_5),
         _ => None,
     }
 }
@@ -36,9 +46,9 @@ pub fn recorded_revocations(snapshot: &[u8]) -> bool {
 /// The earlier release went on answering for a while after its last backup, and an upgrade must not take `version` back.
 pub fn state_of_backup(snapshot: &[u8], now: Time) -> Result<State, Error> {
     let mut state = state(snapshot)?;
-    if release_of(snapshot).is_some() {
+    if let Some(release) = release_of(snapshot) {
         state.skip_unrecorded_versions();
-        state.allow_unsigned_copies(now);
+        allow_any_unsigned_copies(&mut state, release, now);
     }
     Ok(state)
 }
@@ -46,10 +56,24 @@ pub fn state_of_backup(snapshot: &[u8], now: Time) -> Result<State, Error> {
 /// Reads a snapshot of this release or of any earlier one.
 pub fn state(snapshot: &[u8]) -> Result<State, Error> {
     let mut state = state_to_replay_on(snapshot)?;
-    if release_of(snapshot) == Some(Release::V0_4) {
-        state.end_release_0_4();
+    if let Some(release) = release_of(snapshot) {
+        end_release(&mut state, release);
     }
     Ok(state)
+}
+
+fn end_release(state: &mut State, release: Release) {
+    if release == Release::V0_4 {
+        state.end_release_0_4();
+    }
+    state.end_release_0_5();
+}
+
+/// Depots have signed their logs since 0.5.0.
+fn allow_any_unsigned_copies(state: &mut State, release: Release, now: Time) {
+    if release < Release::V0_5 {
+        state.allow_unsigned_copies(now);
+    }
 }
 
 fn state_to_replay_on(snapshot: &[u8]) -> Result<State, Error> {
@@ -58,7 +82,7 @@ fn state_to_replay_on(snapshot: &[u8]) -> Result<State, Error> {
         return first_release::state(&snapshot[1..]);
     }
     let stored = release.decode("State", &snapshot[1..])?;
-    if release == Release::V0_4 {
+    if release >= Release::V0_4 {
         return Ok(stored.read::<State>()?.rederived());
     }
     let remnants = read_remnants(stored.copy("remnants")?);
@@ -107,13 +131,25 @@ pub fn state_of_folder(
     entries: &[Vec<u8>],
     restore_id: Option<u64>,
 ) -> Result<State, Error> {
-    if log_version == with_reports::LOG_VERSION {
-        return with_reports::replay(snapshot, entries, restore_id);
-    }
-    if !LOG_VERSIONS.contains(&log_version) {
-        return Err(Error::new(format!("no release wrote a log of format {log_version}")));
-    }
-    let mut replay = Replay { state: snapshot.map(state).transpose()?.unwrap_or_default(), ..Replay::default() };
+    let release = release_of_log(log_version)?;
+    let mut state = if release >= Release::V0_4 {
+        with_reports::replay(release, snapshot, entries, restore_id)?
+    } else {
+        replay_without_reports(snapshot, entries, restore_id)?
+    };
+    // A folder has the time at which its roots stopped. To go by the clock would make each try at this give another log.
+    allow_any_unsigned_copies(&mut state, release, 0);
+    Ok(state)
+}
+
+/// A log of 0.3.0 may still begin with entries of 0.2.0.
+fn replay_without_reports(
+    snapshot: Option<&[u8]>,
+    entries: &[Vec<u8>],
+    restore_id: Option<u64>,
+) -> Result<State, Error> {
+    let state = snapshot.map(state_to_replay_on).transpose()?.unwrap_or_default();
+    let mut replay = Replay { state, ..Replay::default() };
     for entry in entries {
         let (release, list) = match &entry[..] {
             [0, list @ ..] if !list.is_empty() => (Release::V0_3, list),
@@ -126,6 +162,7 @@ pub fn state_of_folder(
     }
     replay.state.note_earlier_moves(&replay.newest);
     replay.state.begin_history();
+    end_release(&mut replay.state, Release::V0_3);
     match restore_id {
         Some(restore_id) if replay.state.is_founded() => {
             replay.state.branch(restore_id);

@@ -1,4 +1,4 @@
-//! A root's folder of release 0.4.0.
+//! A root's folder of release 0.4.0 or 0.5.0.
 //!
 //! Its commands mean here what they meant there, so all are applied again, hubs' reports too. That keeps what no depot could send
 //! twice, such as a retired depot's last report. The state takes a report only as the next of its generation. Should it not take
@@ -9,34 +9,33 @@ use std::collections::BTreeMap;
 use tiertrack_query::{DepotId, Millis};
 use tiertrack_root::{Reached, State};
 
-use super::state_to_replay_on;
+use super::{end_release, state_to_replay_on};
 use crate::{Error, Release, Value};
-
-pub const LOG_VERSION: u64 = 13;
 
 /// How far reports have taken each depot, by their generation.
 type Claims = BTreeMap<(DepotId, u64), Reached>;
 
-pub fn replay(snapshot: Option<&[u8]>, entries: &[Vec<u8>], restore_id: Option<u64>) -> Result<State, Error> {
-    let (mut made, mut claims) = (snapshot.map(state_to_replay_on).transpose()?.unwrap_or_default(), Claims::new());
-    made.act_as_release_0_4();
+pub(super) fn replay(
+    release: Release,
+    snapshot: Option<&[u8]>,
+    entries: &[Vec<u8>],
+    restore_id: Option<u64>,
+) -> Result<State, Error> {
+    let (mut made, mut claims) = (begin(release, snapshot)?, Claims::new());
     for entry in entries {
         match entry.split_first() {
             Some((0, commands)) => {
-                for command in Release::V0_4.decode("Commands", commands)?.items() {
+                for command in release.decode("Commands", commands)?.items() {
                     note_claims(&mut claims, &made, command)?;
                     made.apply(command.clone().read()?);
                 }
             }
             // What that release had made of an older folder.
-            Some((1, converted)) => {
-                (made, claims) = (state_to_replay_on(converted)?, Claims::new());
-                made.act_as_release_0_4();
-            }
+            Some((1, converted)) => (made, claims) = (begin(release, Some(converted))?, Claims::new()),
             _ => return Err(Error::new("an entry of its log is of no known kind")),
         }
     }
-    made.end_release_0_4();
+    end_release(&mut made, release);
     let unreached = unreached(&made, claims);
     match restore_id {
         _ if unreached.is_empty() => {}
@@ -47,6 +46,15 @@ pub fn replay(snapshot: Option<&[u8]>, entries: &[Vec<u8>], restore_id: Option<u
         None => made.await_depots(unreached),
     }
     Ok(made)
+}
+
+fn begin(release: Release, snapshot: Option<&[u8]>) -> Result<State, Error> {
+    let mut state = snapshot.map(state_to_replay_on).transpose()?.unwrap_or_default();
+    state.act_as_release_0_5();
+    if release == Release::V0_4 {
+        state.act_as_release_0_4();
+    }
+    Ok(state)
 }
 
 /// Call before the command is applied.
@@ -103,7 +111,7 @@ mod tests {
         let mut catalog = Catalog::found(&fleet("old"), &[].into()).unwrap();
         catalog.apply_verbatim(&fleet("new"), 0).unwrap();
         let found = Command::Found { catalog: catalog.into(), tuning: Default::default(), admin: [0; 32], time: 0 };
-        let state = replay(None, &[postcard::to_stdvec(&(0_u8, vec![found])).unwrap()], None).unwrap();
+        let state = replay(Release::V0_4, None, &[postcard::to_stdvec(&(0_u8, vec![found])).unwrap()], None).unwrap();
         assert!(!state.catalog().depots[1].stays.is_empty(), "its new depot would not ask the old one");
     }
 }

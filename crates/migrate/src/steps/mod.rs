@@ -13,6 +13,7 @@ mod excursions;
 mod note;
 mod numbers;
 mod since_0_4;
+mod since_0_5;
 mod traffic;
 
 use std::collections::HashMap;
@@ -34,7 +35,7 @@ pub enum Step {
 type Steps = &'static [(&'static str, Step)];
 
 /// Each with the last release that needs it.
-pub const ALL: [(Release, Steps); 10] = [
+pub const ALL: &[(Release, Steps)] = &[
     (Release::V0_3, alarms::STEPS),
     (Release::V0_3, archive::STEPS),
     (Release::V0_3, catalog::STEPS),
@@ -45,21 +46,27 @@ pub const ALL: [(Release, Steps); 10] = [
     (Release::V0_3, numbers::STEPS),
     (Release::V0_3, traffic::STEPS),
     (Release::V0_4, since_0_4::STEPS),
+    (Release::V0_5, since_0_5::STEPS),
 ];
 
 pub fn take(StoredAs { release, name }: StoredAs, value: &mut Value) -> Result<(), Error> {
     static BY_TYPE: LazyLock<HashMap<&str, Vec<(Release, &Step)>>> = LazyLock::new(|| {
         let mut by_type = HashMap::<_, Vec<_>>::new();
-        for (last, steps) in ALL {
+        for &(last, steps) in ALL {
             steps.iter().for_each(|(name, step)| by_type.entry(*name).or_default().push((last, step)));
         }
         by_type
     });
-    BY_TYPE.get(name).into_iter().flatten().filter(|(last, _)| release <= *last).try_for_each(
-        |(_, step)| match **step {
-            Step::Drop(fields) => fields.iter().try_for_each(|field| value.take(field).map(drop)),
-            Step::Rename(old, new) => value.take(old).and_then(|field| value.set(new, field)),
+    // A release before the last that had a field may not have had it yet.
+    let take_field = |value: &mut Value, field, last| match value.take(field) {
+        Err(_) if release < last && last > Release::V0_3 => Ok(None),
+        taken => taken.map(Some),
+    };
+    BY_TYPE.get(name).into_iter().flatten().filter(|(last, _)| release <= *last).try_for_each(|&(last, step)| {
+        match *step {
+            Step::Drop(fields) => fields.iter().try_for_each(|field| take_field(value, field, last).map(drop)),
+            Step::Rename(old, new) => take_field(value, old, last)?.map_or(Ok(()), |field| value.set(new, field)),
             Step::Rewrite(rewrite) => rewrite(value),
-        },
-    )
+        }
+    })
 }

@@ -10,7 +10,7 @@
 //! | Whether an operator's change is safe to make | `vetting` |
 //! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
-//! | A state that was made from an earlier release's | `assembly`, `last_reports`, `timed_rules` |
+//! | A state that was made from an earlier release's | `assembly`, `earlier`, `last_reports`, `timed_rules` |
 //! | What spares a command from looking at the whole fleet | `depots`, `holders`, `paged`, and the tests in `costs`, which count `work` |
 //! | What holds between any two commands | `invariants` |
 //!
@@ -40,6 +40,7 @@ pub(super) mod depots;
 pub(super) mod derived;
 mod digest;
 mod doubts;
+mod earlier;
 mod estimate;
 mod excursion_ids;
 pub(super) mod excursions;
@@ -123,7 +124,7 @@ use tiertrack_protocol::timing::{ANSWER, TICK};
 use tiertrack_protocol::{Cursor, Horizon, Tuning};
 
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-const SNAPSHOT_VERSION: u8 = 15;
+const SNAPSHOT_VERSION: u8 = 16;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -140,6 +141,8 @@ pub struct State {
     /// See [`State::act_as_release_0_4`].
     #[serde(skip)]
     is_as_release_0_4: bool,
+    #[serde(skip)]
+    is_as_release_0_5: bool,
     pub(super) founded_at: Option<Time>,
     /// The leader's time at the last tick.
     ticked_at: Option<Time>,

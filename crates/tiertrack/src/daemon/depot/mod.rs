@@ -89,6 +89,7 @@ pub fn run(Args { node, hubs, retention, believe_unsigned_to, mqtt, siren }: Arg
     refuse_anothers_folder(&node.data, &node.name)?;
     let log = unreadable::outwait(|| predecessor::outwait(|| tiertrack_migrate::depot::open(&node.data)));
     let depot = log.and_then(|(log, _)| Depot::new(config, log, clock::now()));
+    let depot = depot.map(|depot| depot.converting_totals(tiertrack_migrate::depot::totals));
     let depot =
         depot.map(|depot| depot.with_notary(dialer.identity.clone()).believing_unsigned_to(believe_unsigned_to));
     let mut depot = depot.with_context(|| format!("cannot open the log in {}", node.data.display()))?;

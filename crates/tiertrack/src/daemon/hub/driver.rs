@@ -91,7 +91,9 @@ impl Driver {
         }
         while let Some(Rebuild { want, fetched }) = self.hub.next_rebuild() {
             self.run_errand(|| {
-                let work = AssertUnwindSafe(|| tiertrack_depot::values_from_copy(&want, fetched));
+                let work = AssertUnwindSafe(|| {
+                    tiertrack_depot::values_from_copy(&want, fetched, tiertrack_migrate::depot::totals)
+                });
                 // The totals in the copy may be a thief's.
                 let values = catch_unwind(work).ok().flatten();
                 Finished::new(move |hub, now| hub.rebuilt(now, &want, values))

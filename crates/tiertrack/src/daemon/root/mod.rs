@@ -138,10 +138,7 @@ pub fn convert(data: &Path, as_restore: bool) -> anyhow::Result<bool> {
 
 fn converted(older: tiertrack_group::Older, restore_id: Option<u64>) -> std::io::Result<Vec<u8>> {
     let (version, snapshot) = (older.version, older.snapshot.as_deref());
-    let mut state = tiertrack_migrate::root::state_of_folder(version, snapshot, &older.entries, restore_id)?;
-    // A folder has the time at which its roots stopped. To go by the clock would make each try at this give another log.
-    state.allow_unsigned_copies(0);
-    Ok(state.snapshot())
+    Ok(tiertrack_migrate::root::state_of_folder(version, snapshot, &older.entries, restore_id)?.snapshot())
 }
 
 /// Replaces this process with a fresh one, under the same process id, so it needs no supervisor. Returns only on failure.

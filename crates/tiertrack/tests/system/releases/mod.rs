@@ -12,6 +12,7 @@ mod last_reports;
 mod network;
 mod old_backup;
 mod recording;
+mod root_logs;
 mod under_load;
 
 use std::fs;

@@ -14,7 +14,7 @@ const SEGMENT: i64 = 100_000;
 const DAY: i64 = 86_400_000;
 
 const DEPOTS_CSV: &str = "depot,hub,region,stale_after\nd1,h1,north,\nd2,h1,north,\nd3,h2,south,\n";
-const SENSORS_CSV: &str = "sensor,depot,kind,customer,period,uploads_every\n\
+pub const SENSORS_CSV: &str = "sensor,depot,kind,customer,period,uploads_every\n\
     t1,d1,temperature,acme,,\ndoor1,d1,door,acme,25h,1h\ndefrost1,d1,defrost,acme,1h,\n\
     t2,d2,temperature,acme,,\ntruck,d2,logger,,,\nt3,d3,temperature,,,\n";
 
@@ -66,7 +66,7 @@ sql = "SELECT max(value) FROM latest"
 within = 0
 "#;
 
-fn found(fleet: &Path) {
+pub fn found(fleet: &Path) {
     let write = |name: &str, text: &str| fs::write(fleet.join(name), text).unwrap();
     write("depots.csv", &format!("{DEPOTS_CSV}d4,h2,west,30s\n"));
     write("sensors.csv", &format!("{SENSORS_CSV}t4,d4,temperature,,,\n"));
@@ -75,7 +75,7 @@ fn found(fleet: &Path) {
     write("mappings.toml", "[zigbee]\npreset = 'zigbee2mqtt'\n");
 }
 
-fn log(network: &Network, depot: &str, readings: impl IntoIterator<Item = (&'static str, i64, f64)>) -> i64 {
+pub fn log(network: &Network, depot: &str, readings: impl IntoIterator<Item = (&'static str, i64, f64)>) -> i64 {
     let reading = |(sensor, time, value)| json!({ "sensor": sensor, "time": time, "value": value });
     let receipt = network.api(depot).post("/api/v1/readings", &readings.into_iter().map(reading).collect()).unwrap();
     assert_eq!(receipt["rejected"], json!([]));
@@ -125,7 +125,7 @@ fn restart(network: &mut Network, nodes: &[&str]) {
 }
 
 /// Has a sensor warm for long enough, and acknowledges that. Gives the path that does so.
-fn acknowledge_an_excursion(network: &Network, depot: &str, sensor: &'static str) -> String {
+pub fn acknowledge_an_excursion(network: &Network, depot: &str, sensor: &'static str) -> String {
     let start = now() + 1;
     log(network, depot, [(sensor, start, 9.0)]);
     until("the rule's time has passed", || now() > start + 5000);
@@ -156,7 +156,10 @@ fn come_to_harm(network: &mut Network) {
     restart(network, &["h1", "h2", "d1", "d2", "d3"]);
     network.await_source("d2", "has been reset", |source| source["reset_at"].is_i64());
     network.await_source("d3", "has lost readings", |source| source["lost"][0].is_array());
+    retire_d4(network);
+}
 
+pub fn retire_d4(network: &mut Network) {
     fs::write(network.path("fleet/depots.csv"), DEPOTS_CSV).unwrap();
     fs::write(network.path("fleet/sensors.csv"), SENSORS_CSV).unwrap();
     succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
@@ -165,7 +168,7 @@ fn come_to_harm(network: &mut Network) {
 }
 
 /// A new release adds here whatever new state it saves.
-fn change_everything(network: &Network) {
+pub fn change_everything(network: &Network) {
     let root = network.api("r1");
     root.delete("/api/v1/queries/dropped").unwrap();
     let later = json!({ "sql": "SELECT kind, sum(value) FROM readings GROUP BY kind", "every": "10s", "within": 1 });
@@ -190,7 +193,7 @@ fn change_everything(network: &Network) {
 }
 
 /// Leaves a note and a key of idempotency on the disk of `d1`.
-fn use_the_depots_own_stores(network: &Network, acknowledgement: &str) {
+pub fn use_the_depots_own_stores(network: &Network, acknowledgement: &str) {
     eventually("the depot takes a note", || {
         network.api("d1").post(acknowledgement, &json!({ "note": "seen on site" })).ok()
     });

@@ -1,0 +1,71 @@
+//! The logs of earlier releases' roots replay to what those releases had made of them.
+//!
+//! Each file in `logs` has a snapshot, the entries after it, and the state that its release had by the last. If this fails after a change
+//! to [`State::apply`], keep the old way where [`State::is_as_release_0_5`]. Never change the files.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tiertrack_root::{Selection, State};
+
+use super::{state, state_of_folder};
+
+/// The state that this release replays, and the one that was recorded.
+fn replayed_and_recorded(file: &Path) -> [State; 2] {
+    let (version, snapshot, entries, last): (u64, Option<Vec<u8>>, Vec<_>, Vec<u8>) =
+        postcard::from_bytes(&fs::read(file).unwrap()).unwrap();
+    [state_of_folder(version, snapshot.as_deref(), &entries, None), state(&last)].map(Result::unwrap)
+}
+
+fn logs() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("logs")
+}
+
+/// All that users can see of it, a line for each thing.
+fn shown(state: &State) -> Vec<String> {
+    let (catalog, record, time) = (state.catalog(), state.excursions(), state.recorded_time().unwrap());
+    let mut lines = vec![format!("version {}, catalog {}", state.version(), catalog.version)];
+    lines.push(format!("awaited {:?}", Vec::from_iter(state.depots_to_catch_up())));
+    lines.extend(catalog.depot_ids().into_iter().map(|depot| format!("cursor {depot} {:?}", state.cursor(depot))));
+    let everything = Selection { from: Some(0), ..Selection::default() };
+    for answer in state.read_snapshot(&everything, time, &[]).into_iter().flat_map(|it| it.answers().answers) {
+        lines.extend(answer.rows.iter().map(|row| format!("row {} {row:?}", answer.query)));
+    }
+    for (id, it) in record.newest_first(None, false) {
+        let (name, span) = (record.text_of(catalog, id), (it.start(id), it.end, it.is_cut));
+        lines.push(format!("excursion {name} {span:?} {:?}, explained: {}", it.extremes, it.is_explained));
+        lines.extend(it.acknowledgements.iter().map(|note| format!("note {name} {note:?}")));
+    }
+    lines.extend(state.pages().owed(time).map(|(id, _, page)| format!("page {id:?} {page:?}")));
+    lines.extend(state.audit().map(|entry| format!("audit {entry:?}")));
+    lines
+}
+
+#[test]
+fn every_recorded_log_replays_to_the_same_cursors_answers_excursions_and_notes() {
+    let files = fs::read_dir(logs()).unwrap().flat_map(|release| fs::read_dir(release.unwrap().path()).unwrap());
+    for file in files.map(|file| file.unwrap().path()) {
+        let [replayed, recorded] = replayed_and_recorded(&file).each_ref().map(shown).map(BTreeSet::from_iter);
+        let (gained, lost) = (&replayed - &recorded, &recorded - &replayed);
+        assert!(replayed == recorded, "{} has gained {gained:#?} and lost {lost:#?}", file.display());
+    }
+}
+
+#[test]
+fn the_recorded_logs_have_something_of_each_kind_to_compare() {
+    for release in ["0.4.0", "0.5.0"] {
+        let lines = shown(&replayed_and_recorded(&logs().join(release).join("restored"))[0]);
+        for (kind, least) in [("cursor", 4), ("row", 30), ("excursion", 5), ("note", 4), ("audit", 10)] {
+            assert!(
+                lines.iter().filter(|line| line.starts_with(kind)).count() >= least,
+                "{release} {kind}: {lines:#?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn roots_of_release_0_5_that_were_waiting_after_a_restore_still_give_no_answer() {
+    assert!(replayed_and_recorded(&logs().join("0.5.0/waiting")).iter().all(State::is_catching_up));
+}

@@ -1,0 +1,22 @@
+//! What the state must know while it applies again the commands of an earlier release, whose hubs' reports fit no other course.
+//!
+//! `crates/migrate` calls these, and its recorded logs show which changes to [`State::apply`] need them.
+
+use super::State;
+
+impl State {
+    /// Call before commands of release 0.5.0 are replayed, and before those of 0.4.0 too.
+    pub fn act_as_release_0_5(&mut self) {
+        self.is_as_release_0_5 = true;
+    }
+
+    /// Whether the command being applied is of release 0.5.0 or 0.4.0.
+    pub fn is_as_release_0_5(&self) -> bool {
+        self.is_as_release_0_5
+    }
+
+    /// Call once for a state of any earlier release, from a backup or a folder, when all else has been done to it.
+    pub fn end_release_0_5(&mut self) {
+        self.is_as_release_0_5 = false;
+    }
+}
