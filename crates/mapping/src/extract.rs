@@ -8,6 +8,7 @@ use std::num::NonZeroU64;
 
 use serde_json::Value;
 
+use crate::overlooked::Overlooked;
 use crate::path::{Path, Scope};
 use crate::repeats::{self, WithRepeats};
 use crate::unread::{Seen, is_blank, is_container, parts};
@@ -73,6 +74,25 @@ pub enum BadReading {
     Value,
     #[error("the message has two values under one key, and only the last is read; give each probe a key of its own")]
     RepeatedKey,
+    #[error("the text does not fit the mapping's `pick`")]
+    NoFit,
+    #[error(
+        "a sensor's value is deeper in the message than its `path` says, or in other capitals; mend that, or give `each` or `history`"
+    )]
+    Misplaced,
+    #[error(
+        "the message names a sensor, and has no value at its `path`; mend that, or if this is some other event, give `only_with`"
+    )]
+    NoValue,
+    #[error("the message names a sensor in a part that the mapping does not read; mend its `each`, `path` or `sensor`")]
+    Unread,
+}
+
+impl BadReading {
+    /// Whether the mapping found no value at all, so that the message may be in some other shape.
+    pub fn is_of_shape(self) -> bool {
+        matches!(self, BadReading::Misplaced | BadReading::NoValue | BadReading::Unread)
+    }
 }
 
 /// Why nothing in a message can be read.
@@ -116,20 +136,36 @@ impl Mapping {
     pub(crate) fn read(&self, captures: &Captures, message: &Value, site: Site) -> Result<Extraction, Unusable> {
         let (found, seen, read) = Default::default();
         let places = Place::all_in(message);
-        let mut reader = Reader { mapping: self, captures, site, places, found, seen, read, values: 0, frame: None };
+        let mut reader = Reader {
+            mapping: self,
+            captures,
+            site,
+            places,
+            found,
+            seen,
+            read,
+            values: 0,
+            frame: None,
+            has_overlooked: false,
+        };
         let whole = Scope::of(message);
         let list = match &self.each {
             Some(path) => path.get(whole),
             None => Some(message).filter(|message| message.is_array()),
         };
-        let items: Vec<Scope> = match (list, &self.each) {
+        let outermost: Vec<Scope> = match (list, &self.each) {
             (Some(list), Some(path)) if !is_container(list) => return Err(Unusable::NoList(path.to_string())),
             (Some(list), _) => parts(list).map(|(key, item)| Scope { item, key, ..whole }).collect(),
             (None, Some(_)) => Vec::new(),
             (None, None) => vec![whole],
         };
         list.into_iter().for_each(|list| reader.seen.note_keyed(list));
+        let mut items = Vec::with_capacity(outermost.len());
+        outermost.into_iter().for_each(|item| self.unfold(item, &mut items));
         items.iter().try_for_each(|&item| reader.read_item(item))?;
+        if reader.found.readings.is_empty() && !reader.has_overlooked {
+            reader.note_overlooked(self.overlooked_among(message, &reader.seen, captures, site));
+        }
 
         let Reader { mut found, seen, read, .. } = reader;
         found.readings.extend(std::iter::repeat_n(Err(BadReading::RepeatedKey), repeats::hidden(message, &read)));
@@ -141,6 +177,17 @@ impl Mapping {
         let distinct = |path: String| if (site.is_sensor)(&path, None) { format!("field {path}") } else { path };
         found.extras.extend(paths.into_iter().map(distinct));
         Ok(found)
+    }
+
+    /// An item that is a list of messages stands for each of them, under its own key. One whose entries the paths pick by number is one message.
+    fn unfold<'a>(&self, scope: Scope<'a>, items: &mut Vec<Scope<'a>>) {
+        let has_a_value =
+            |rule: &ValueRule| !rule.path.is_outer() && rule.path.fields(scope).any(|(_, value)| !is_container(value));
+        match scope.item.as_array().filter(|list| list.iter().any(is_container) && !self.values.iter().any(has_a_value))
+        {
+            Some(list) => list.iter().for_each(|item| self.unfold(Scope { item, ..scope }, items)),
+            None => items.push(scope),
+        }
     }
 
     pub(crate) fn wants(&self, item: Scope) -> bool {
@@ -173,6 +220,7 @@ struct Reader<'a> {
     values: usize,
     /// Of the item that is being read.
     frame: Option<NonZeroU64>,
+    has_overlooked: bool,
 }
 
 type Dating = Result<Option<i64>, BadReading>;
@@ -194,6 +242,7 @@ impl Reader<'_> {
         }
         self.frame = mapping.codec.as_ref().and_then(|codec| codec.frame(item));
         let (times, values_before) = (mapping.time.as_deref().unwrap_or_default(), self.values);
+        let readings_before = self.found.readings.len();
         let mut own = Vec::from_iter(times.iter().filter_map(|path| path.get(item)));
         let time = match own.first() {
             None if times.is_empty() || mapping.time_optional => Ok(None),
@@ -222,7 +271,18 @@ impl Reader<'_> {
             let device = mapping.values[0].sensor.start(None, self.captures, item).0;
             self.found.extras.insert(format!("{device} (not decoded)"));
         }
+        if self.found.readings.len() == readings_before {
+            self.note_overlooked(mapping.overlooked_in(item, self.captures, self.site));
+        }
         Ok(())
+    }
+
+    fn note_overlooked(&mut self, overlooked: Option<Overlooked>) {
+        if let Some(Overlooked { note, rejection }) = overlooked {
+            self.has_overlooked = true;
+            self.found.extras.insert(note);
+            self.found.readings.extend(rejection.map(Err));
+        }
     }
 
     fn date(&self, time: Option<&Value>) -> Dating {
@@ -276,6 +336,7 @@ impl Reader<'_> {
         let frame = self.frame.filter(|_| scope.stored.is_none() && matches!(time, Ok(Some(_))));
         let field = if self.mapping.measurement.is_some() { key } else { "" };
         let place = self.places[&std::ptr::from_ref(value)];
+        let place = rule.picked(value).map_or(place, |(start, _)| place.at_byte(start));
         let reading = |sensor| {
             Ok(Extracted {
                 sensor,
@@ -322,7 +383,7 @@ fn is_alike(mark: &Value, own: &Value) -> bool {
     }
 }
 
-fn as_text(value: &Value) -> String {
+pub(crate) fn as_text(value: &Value) -> String {
     value.as_str().map_or_else(|| value.to_string(), str::to_owned)
 }
 

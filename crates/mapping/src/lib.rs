@@ -6,7 +6,9 @@
 mod extract;
 mod file;
 mod lines;
+mod overlooked;
 mod path;
+mod pick;
 mod place;
 mod repeats;
 mod scalar;
@@ -25,6 +27,7 @@ pub use self::extract::{BadReading, Extracted, Extraction, MAX_MESSAGE, Site, Un
 pub use self::file::{Definition, PRESETS, Problem, parse_file, write_file};
 pub use self::lines::Line;
 use self::path::Path;
+use self::pick::Pick;
 pub use self::place::Place;
 pub use self::scalar::quote_non_numbers;
 use self::template::Template;
@@ -140,6 +143,8 @@ struct ValueRule {
     // gateway that sends all it hears, as the preset for Home Assistant does. See journal/what-a-mapping-passes-over.md.
     #[serde(default, skip_serializing_if = "is_false")]
     known_only: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pick: Option<Pick>,
 }
 
 /// What to do with a message on some topic.

@@ -5,6 +5,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::unread::{is_blank, parts};
+
 /// Leads from an item of `each` to the message around it.
 const OUTWARD: &str = "../";
 
@@ -89,12 +91,47 @@ impl Path {
 
     /// What a stored entry lacks, such as its device's name, it shares with the rest of the message.
     pub fn get<'a>(&self, scope: Scope<'a>) -> Option<&'a Value> {
-        self.in_stored(scope).or_else(|| at(if self.is_outer { scope.message } else { scope.item }, &self.keys))
+        self.in_stored(scope).or_else(|| at(self.start(scope), &self.keys))
     }
 
     fn in_stored<'a>(&self, scope: Scope<'a>) -> Option<&'a Value> {
         let (entry, history) = scope.stored.filter(|(_, history)| history.is_outer == self.is_outer)?;
         at(entry, self.keys.strip_prefix(history.keys.split_last()?.1)?)
+    }
+
+    /// Whether the item has it, and says that there is no value.
+    pub fn is_blank_in(&self, scope: Scope) -> bool {
+        let mut steps = self.keys.iter();
+        let end = steps
+            .try_fold(self.start(scope), |value, key| if value.is_null() { Some(value) } else { step(value, key) });
+        end.is_some_and(is_blank)
+    }
+
+    /// Tries each field that it would stand for, but for capitals and for other objects and lists on the way.
+    pub fn find_buried<T>(&self, scope: Scope, try_it: &impl Fn(&str, &Value) -> Option<T>) -> Option<T> {
+        let (last, way) = if self.is_wildcard {
+            (None, &self.keys[..])
+        } else {
+            self.keys.split_last().map(|(a, b)| (Some(a), b))?
+        };
+        // Each item would search the whole message for one that leads outward.
+        let mut rest = Vec::from_iter((!self.is_outer).then_some((scope.item, way)));
+        while let Some((value, way)) = rest.pop() {
+            for (key, part) in parts(value) {
+                let is_named = |name: &String| key.is_some_and(|key| key.eq_ignore_ascii_case(name));
+                if let Some(found) =
+                    key.filter(|_| way.is_empty() && last.is_none_or(is_named)).and_then(|key| try_it(key, part))
+                {
+                    return Some(found);
+                }
+                rest.push((part, if way.first().is_some_and(is_named) { &way[1..] } else { way }));
+            }
+        }
+        None
+    }
+
+    fn start<'a>(&self, scope: Scope<'a>) -> &'a Value {
+        if self.is_outer { scope.message } else { scope.item }
     }
 
     /// Each value that it stands for, with that value's own key. A stored entry has only its own.
@@ -108,6 +145,9 @@ impl Path {
 
 /// Gateways write null for what they have not measured, so that counts as absent.
 fn at<'a>(value: &'a Value, keys: &[String]) -> Option<&'a Value> {
-    let step = |value: &'a Value, key: &String| value.get(key).or_else(|| value.get(key.parse::<usize>().ok()?));
-    keys.iter().try_fold(value, step).filter(|value| !value.is_null())
+    keys.iter().try_fold(value, |value, key| step(value, key)).filter(|value| !value.is_null())
+}
+
+fn step<'a>(value: &'a Value, key: &str) -> Option<&'a Value> {
+    value.get(key).or_else(|| value.get(key.parse::<usize>().ok()?))
 }

@@ -20,6 +20,11 @@ impl Place {
         Place::WHOLE.then(b"fields").then(key.as_bytes())
     }
 
+    /// Of the part of its text that starts at this byte.
+    pub(crate) fn at_byte(self, start: usize) -> Place {
+        self.then(&(start as u64).to_le_bytes())
+    }
+
     fn then(self, step: &[u8]) -> Place {
         Place(xxh3_64_with_seed(step, self.0))
     }

@@ -2,12 +2,14 @@
 
 use serde_json::Value;
 
+use crate::extract::as_text;
 use crate::{BadReading, ValueRule};
 
 impl ValueRule {
     /// The value as decimal text, so that it can be rounded on its digits like any other.
     pub(crate) fn decimal(&self, value: &Value) -> Result<String, BadReading> {
         let mut number = match value {
+            _ if self.pick.is_some() => self.number_for(self.picked(value).ok_or(BadReading::NoFit)?.1.trim()),
             Value::Number(number) => number.as_f64().map(|number| self.in_place_of(number)),
             Value::Bool(is_on) => self.number_for(if *is_on { "true" } else { "false" }),
             Value::String(text) => self.number_for(text.trim()),
@@ -20,6 +22,11 @@ impl ValueRule {
         number = number * self.scale.unwrap_or(1.0) + self.offset.unwrap_or(0.0);
         // Fifteen digits give back the sender's own, and drop the error of the arithmetic above.
         number.is_finite().then(|| format!("{number:.14e}")).ok_or(BadReading::Value)
+    }
+
+    /// What its `pick` finds, and where in the text that starts.
+    pub(crate) fn picked(&self, value: &Value) -> Option<(usize, String)> {
+        self.pick.as_ref()?.find(&as_text(value)).map(|(start, text)| (start, text.to_owned()))
     }
 
     fn number_for(&self, text: &str) -> Option<f64> {

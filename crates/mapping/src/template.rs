@@ -46,6 +46,11 @@ impl Template {
         self.gaps.iter().any(|(_, gap)| gap.as_str() == name)
     }
 
+    /// Whether the message gives the whole of a name. One that gives the start of it names only a device.
+    pub fn ends_in_a_gap(&self) -> bool {
+        self.tail.is_empty() && !self.gaps.is_empty()
+    }
+
     pub fn paths(&self) -> impl Iterator<Item = &Path> {
         self.gaps.iter().map(|(_, gap)| gap)
     }

@@ -1,6 +1,6 @@
 //! Finds what a mapping has not looked at, so that nothing in a message is passed over in silence.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ptr;
 
 use serde_json::Value;
@@ -8,7 +8,7 @@ use serde_json::Value;
 /// The parts of one message that have been dealt with.
 #[derive(Default)]
 pub(crate) struct Seen {
-    whole: Vec<*const Value>,
+    whole: HashSet<*const Value>,
     /// Objects whose keys are data, as a list's indexes are.
     keyed: Vec<*const Value>,
 }
@@ -23,9 +23,8 @@ impl Seen {
     }
 
     /// The path of each largest part of these values in which nothing was seen. `path` is their own.
-    pub fn rest<'a>(mut self, values: impl Iterator<Item = &'a Value>, path: &'a str) -> BTreeSet<String> {
+    pub fn rest<'a>(self, values: impl Iterator<Item = &'a Value>, path: &'a str) -> BTreeSet<String> {
         let mut names = BTreeSet::new();
-        self.whole.sort_unstable();
         let mut keys = Vec::from_iter((!path.is_empty()).then_some(path));
         for value in values {
             if is_container(value) {
@@ -54,8 +53,8 @@ impl Seen {
         }
     }
 
-    fn has(&self, value: &Value) -> bool {
-        self.whole.binary_search(&ptr::from_ref(value)).is_ok()
+    pub fn has(&self, value: &Value) -> bool {
+        self.whole.contains(&ptr::from_ref(value))
     }
 
     fn has_part_of(&self, value: &Value) -> bool {

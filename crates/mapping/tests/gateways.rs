@@ -211,3 +211,87 @@ fn a_mapping_that_the_last_release_stored_reads_as_it_did_and_has_the_same_text(
     let stored = r#"["m",{"topic":"a/+b","ignore":[],"webhook":false,"only_with":null,"each":"list","time":"t","time_optional":false,"values":[{"path":"v","sensor":"{b}","words":{},"fahrenheit":false,"scale":0.5,"offset":null}]}]"#;
     assert_eq!(&*parse_file(table, &|_| true).unwrap()[0].text, stored);
 }
+
+const BY_DEVICE: &str = "webhook = true\neach = ''\ntime = 'ts'\nvalues = [{ path = 'values.t', sensor = '{each}' }]";
+
+#[test]
+fn a_list_under_each_devices_name_is_read_entry_by_entry() {
+    let entry = |minutes: i64, value| json!({"ts": T + minutes * MINUTE, "values": {"t": value, "rh": 60}});
+    let message = json!({"cellar": [entry(-2, 3), entry(-1, 4)], "28FF": entry(0, 5), "idle": []});
+    let expected = "28FF=5@0 cellar=3@-2 cellar=4@-1 [*.*.values.rh] [*.values.rh]";
+    assert_eq!(outcome(BY_DEVICE, "", message), expected);
+
+    let pairs = "webhook = true\neach = ''\ntime = '0'\nvalues = [{ path = '1', sensor = '{each}' }]";
+    assert_eq!(
+        outcome(pairs, "", json!({"28FF": [T, 5], "cellar": [[T - MINUTE, 3], [T, 4]]})),
+        "28FF=5@0 cellar=3@-1 cellar=4@0"
+    );
+    let within = "webhook = true\nhistory = { list = 'log', time = 'ts' }\nvalues = [{ path = 't', sensor = '{id}' }]";
+    assert_eq!(
+        outcome(within, "", json!([{"id": "cellar", "log": [{"ts": T - MINUTE, "t": 3}, {"ts": T, "t": 4}]}])),
+        "cellar=3@-1 cellar=4@0"
+    );
+}
+
+#[test]
+fn a_message_that_names_a_sensor_and_yields_nothing_is_rejected() {
+    let by_id = "webhook = true\ntopic = 'in'\nvalues = [{ path = 't', sensor = '{id}' }]";
+    let by_field = "topic = '+device'\nvalues = [{ path = '*', sensor = '{device}/{key}' }]";
+    let cases = [
+        (BY_DEVICE, "", json!({"cellar": [{"ts": T, "values": {"temp": 4}}]}), "NoValue"),
+        (BY_DEVICE, "", json!({"cellar": 4}), "NoValue"),
+        (BY_DEVICE, "", json!({"cellar": {"ts": T, "values": [{"t": 4}]}}), "Misplaced"),
+        (BY_DEVICE, "", json!({"cellar": {"log": [{"ts": T, "values": {"t": 4}}]}}), "Misplaced"),
+        (BY_DEVICE, "", json!({"data": {"cellar": {"ts": T, "values": {"t": 4}}}}), "Unread"),
+        (by_id, "", json!({"id": "cellar", "temp": 4}), "NoValue"),
+        (by_id, "", json!({"all": [{"id": "cellar", "t": 4}]}), "Unread"),
+        (by_id, "in", json!({"id": "cellar", "T": 4}), "Misplaced"),
+        (by_id, "in", json!({"cellar": {"t": 4}}), "Unread"),
+        (by_field, "van", json!({"rssi": -60, "log": [{"temperature": 4}]}), "Misplaced"),
+    ];
+    for (table, topic, message, expected) in cases {
+        let found = outcome(table, topic, &message);
+        assert!(found.starts_with(&format!("{expected} [")), "{message}: {found}");
+    }
+    let one_of_two = json!({"28FF": {"ts": T, "values": {"t": 5}}, "cellar": {"ts": T, "values": {"temp": 4}}});
+    assert_eq!(outcome(BY_DEVICE, "", one_of_two), "28FF=5@0 NoValue [*.values] [cellar (no value at values.t)]");
+}
+
+#[test]
+fn a_devices_other_news_is_listed_under_its_sensor_and_not_rejected() {
+    let shelly = "topic = 'rpc'\nvalues = [{ path = 'params.temperature:0.tC', sensor = '{src}' }]";
+    let relay = json!({"src": "cellar", "params": {"switch:0": {"temperature": {"tC": 41}}}});
+    assert_eq!(outcome(shelly, "rpc", relay), "[cellar (no value at params.temperature:0.tC)] [params]");
+    let unmeasured = json!({"cellar": {"ts": T, "values": {"t": null}}});
+    assert_eq!(outcome(BY_DEVICE, "", unmeasured), "[*.values] [cellar (no value at values.t)]");
+    assert_eq!(outcome(BY_DEVICE, "", json!({"cellar": [], "attic": {"ts": T, "temp": 4}})), "[*.temp]");
+    let events = format!("{BY_DEVICE}\nonly_with = 'values'");
+    assert_eq!(outcome(&events, "", json!({"cellar": {"battery": 90}})), "[messages without values]");
+}
+
+#[test]
+fn two_values_are_picked_from_one_text() {
+    let table = |first: &str, second: &str| {
+        format!(
+            "topic = 'in'\nvalues = [{{ path = '', pick = '{first}', sensor = 'cellar' }}, \
+             {{ path = '', pick = '{second}', sensor = 'van/door', words = {{ open = 1 }} }}]"
+        )
+    };
+    let texts = [
+        ("{},*", "*,{}", "-4.5, 1\r\n"),
+        ("{};*", "*;*;{};*", "-4.5;61;open;0"),
+        ("*T={} C*", "*door={}", "id=7 T=-4.5 C door=open"),
+    ];
+    for (first, second, text) in texts {
+        assert_eq!(outcome(&table(first, second), "in", text), "cellar=-4.5@arrival van/door=1@arrival");
+        let found = read_at(T, &table(first, second), "in", text).unwrap().readings;
+        assert_ne!(found[0].as_ref().unwrap().place, found[1].as_ref().unwrap().place);
+    }
+    assert_eq!(outcome(&table("{},*", "*,{}"), "in", "4.5"), "NoFit NoFit");
+    assert_eq!(outcome(&table("{},*", "*,{}"), "in", "4,5,1"), "cellar=4@arrival Value");
+    for wrong in ["*", "{},{}", "{}*"] {
+        assert!(
+            parse_file(&format!("[m]\n{}", table(wrong, "{}")), &|_| true).unwrap_err()[0].message.contains("value")
+        );
+    }
+}
