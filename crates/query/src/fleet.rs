@@ -139,6 +139,11 @@ impl Fleet {
             });
             let checks = [
                 check_name("sensor", name).and(listed_once("sensor", name, sensors.insert(name))),
+                require(size.is_some() || !depot.is_empty(), || {
+                    format!(
+                        "sensor `{name}` has no depot; merged cells are saved only in their first row, so fill in each"
+                    )
+                }),
                 require(size.is_some(), || {
                     let alike: &HashMap<_, _> = alike
                         .get_or_insert_with(|| self.depots.iter().map(|it| (likeness(&it.name), &it.name)).collect());

@@ -1,9 +1,11 @@
 //! Reads a fleet folder, keeping each row's line so that every problem can name its place.
 
+mod damage;
 mod export;
 pub(crate) mod spelling;
 mod table;
 mod toml_tables;
+mod unwatched;
 
 use std::fmt::Display;
 use std::fs;
@@ -15,7 +17,8 @@ use foldhash::HashSet;
 use self::spelling::{Spellings, trimmed};
 use self::table::Table;
 use self::toml_tables::Tables;
-use crate::condition::Label;
+use self::unwatched::{Sheets, Watchers};
+use crate::condition::{Condition, Label};
 use crate::fleet::Place;
 use crate::warnings::{Usage, Warning, at_most};
 use crate::{
@@ -54,8 +57,7 @@ impl Founding {
 
     /// What is probably not meant.
     pub fn warnings(&self) -> Vec<String> {
-        let rules = self.catalog.rules.in_force().map(|(_, rule)| (rule.name.clone(), rule.text.clone())).collect();
-        self.places.warnings(&self.fleet, &self.catalog, &self.queries, &rules)
+        self.places.warnings(&self.fleet, &self.catalog, (&self.queries, &rules_of(&self.catalog)), None)
     }
 }
 
@@ -124,7 +126,8 @@ impl WrittenFleet {
         Problems::check(problems)?;
         let WrittenFleet { fleet, places, .. } = tidy.expect("only a problem leaves no fleet");
         let (after, diff) = running.merged(&fleet, None, 0)?;
-        let warnings = (warns_anyway || !diff.is_empty()).then(|| places.warnings(&fleet, &after, queries, rules));
+        let warnings = (warns_anyway || !diff.is_empty())
+            .then(|| places.warnings(&fleet, &after, (queries, rules), Some((running, &diff))));
         let mappings = fleet.mappings.clone();
         let patch = FleetPatch::of(after.edit_of(fleet, &diff), mappings);
         Ok(Difference { diff, patch, warnings: warnings.unwrap_or_default() })
@@ -189,11 +192,14 @@ impl Places {
     }
 
     /// A spelling is warned of once, with all the rules and queries that it misses.
-    fn warnings(&self, fleet: &Fleet, catalog: &Catalog, queries: &Queries, rules: &Rules) -> Vec<String> {
-        let of_rules = rules.iter().map(|(name, text)| (format!("rule `{name}`"), catalog.conditions_of_rule(text)));
-        let of_queries = queries.iter().map(|(name, text)| (format!("query `{name}`"), catalog.conditions_of(text)));
-        let readers = Vec::from_iter(of_rules.chain(of_queries));
-
+    fn warnings(
+        &self,
+        fleet: &Fleet,
+        catalog: &Catalog,
+        (queries, rules): (&Queries, &Rules),
+        change: Option<(&Catalog, &FleetDiff)>,
+    ) -> Vec<String> {
+        let readers = readers(catalog, queries, rules);
         let mut slips = indexmap::IndexMap::<_, (Usage, &str, Vec<&str>)>::new();
         for (reader, usage, meant) in catalog.near_misses(readers.iter().map(|it| &it.1[..])) {
             slips.entry((usage.label, usage.text)).or_insert((usage, meant, Vec::new())).2.push(&readers[reader].0);
@@ -218,6 +224,17 @@ impl Places {
             self.describe(fleet, place.expect("the catalog is of this fleet"), warning)
         };
         let mut warnings = at_most(slips.values(), "labels look like slips", describe);
+        let (sheets, watching) = (Sheets::new(fleet, catalog), watchers(&readers, rules));
+        let of_relabels = change.map_or(Vec::new(), |(running, diff)| {
+            let rules = rules_of(running);
+            let before = self::readers(running, queries, &rules);
+            sheets.relabels(running, diff, [&watchers(&before, &rules), &watching])
+        });
+        let names = sheets.odd_names(change.map(|it| it.1));
+        for findings in [names, of_relabels, sheets.empty_cells(&watching), sheets.converted_cells(&watching)] {
+            let describe = |(place, finding)| self.describe(fleet, place, finding);
+            warnings.extend(at_most::<_, String>(findings.into_iter(), "rows are like these", describe));
+        }
         let others = rules.values().map(|it| catalog.warn_of_rule(it));
         for ((reader, _), others) in
             readers.iter().zip(others.chain(queries.values().map(|it| catalog.warn_of_query(it))))
@@ -231,6 +248,25 @@ impl Places {
         }
         warnings
     }
+}
+
+fn rules_of(catalog: &Catalog) -> Rules {
+    catalog.rules.in_force().map(|(_, rule)| (rule.name.clone(), rule.text.clone())).collect()
+}
+
+/// What to call each rule and then each query, and its conditions.
+fn readers(catalog: &Catalog, queries: &Queries, rules: &Rules) -> Vec<(String, Vec<Condition>)> {
+    let of_rules = rules.iter().map(|(name, text)| (format!("rule `{name}`"), catalog.conditions_of_rule(text)));
+    of_rules
+        .chain(queries.iter().map(|(name, text)| (format!("query `{name}`"), catalog.conditions_of(text))))
+        .collect()
+}
+
+fn watchers<'a>(readers: &'a [(String, Vec<Condition>)], rules: &Rules) -> Watchers<'a> {
+    let filters = |readers: &'a [(String, Vec<Condition>)]| {
+        readers.iter().filter_map(|(name, conditions)| Some((name.as_str(), conditions.first()?))).collect()
+    };
+    Watchers { rules: filters(&readers[..rules.len()]), queries: filters(&readers[rules.len()..]) }
 }
 
 /// The row that gives a sensor one of its labels.

@@ -116,7 +116,7 @@ impl Catalog {
 }
 
 /// Those that a label is tested for being equal or unequal to.
-fn collect_constants<'a>(condition: &'a Condition, found: &mut Vec<(Label, &'a str)>) {
+pub(crate) fn collect_constants<'a>(condition: &'a Condition, found: &mut Vec<(Label, &'a str)>) {
     match condition {
         Condition::All(parts) | Condition::Any(parts) => parts.iter().for_each(|part| collect_constants(part, found)),
         Condition::Text(label, comparison, text) if comparison.less == comparison.greater => found.push((*label, text)),

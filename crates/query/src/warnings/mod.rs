@@ -4,7 +4,7 @@ mod misspellings;
 
 use std::collections::BTreeMap;
 
-pub(crate) use self::misspellings::Usage;
+pub(crate) use self::misspellings::{Usage, collect_constants};
 use crate::condition::{Condition, Label, as_number};
 use crate::rules::Residues;
 use crate::unless::UnlessClause;

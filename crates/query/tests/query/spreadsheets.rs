@@ -263,3 +263,145 @@ fn a_quote_that_the_next_row_would_close_is_named_and_a_label_of_two_lines_is_no
     assert!(problems[0].starts_with("sensors.csv:2: a quote here is not closed"), "{problems:?}");
     assert_eq!(read("sensors.csv", text("\"North\n\"\"hall\"\"\"")).unwrap().0.sensors.len(), 2);
 }
+
+fn warnings_of(sensors: &str) -> Vec<String> {
+    read("sensors.csv", sensors).unwrap().1
+}
+
+/// Of applying the second `sensors.csv` to a fleet that has the first.
+fn warnings_of_change(before: &str, after: &str) -> Vec<String> {
+    let [before, after] = [before, after].map(|sensors| folder(&[("sensors.csv", sensors.as_bytes())]));
+    let (queries, rules) = tiertrack_query::load_queries_and_rules(after.path()).unwrap();
+    let (running, written) = (load_catalog(before.path()).unwrap(), WrittenFleet::read(after.path()).unwrap());
+    let warnings = written.compare(&running, (&queries, &rules.unwrap()), false).unwrap().warnings;
+    warnings.iter().map(|it| it.replace(&format!("{}/", after.path().display()), "")).collect()
+}
+
+fn named(names: &[&str]) -> String {
+    format!("sensor,depot,kind\n{}", String::from_iter(names.iter().map(|it| format!("{it:?},leeds,temperature\n"))))
+}
+
+#[test]
+fn merged_cells_that_leave_sensors_unwatched_are_named() {
+    let merged = "sensor,depot,kind\na,leeds,temperature\nb,leeds,\nc,leeds,\n";
+    let expected = "sensors.csv:3: `kind` is empty for sensor `b` and 1 more, and no rule and no query watches that; rule `heat` \
+                    would, with the 'temperature' above it. Merged cells are saved only in their first row, so fill in each";
+    assert_eq!(warnings_of(merged), [expected]);
+    assert!(warnings_of("sensor,depot,kind\nb,leeds,\na,leeds,temperature\n")[0].ends_with("fill it in"));
+    assert!(read("sensors.csv", merged.replace("c,leeds", "c,")).unwrap_err()[0].contains("merged cells"));
+    assert_eq!(warnings_of("sensor,depot,kind,note\na,leeds,temperature,new\nb,leeds,temperature,\n"), [""; 0]);
+}
+
+#[test]
+fn an_empty_cell_is_named_though_a_query_has_its_sensor_unless_it_is_plainly_meant() {
+    let warnings = |depots: &str, sensors: &str, when: &str| {
+        let queries = format!("{QUERIES}{}", QUERIES.replace("warm", "doors").replace("temperature", "door"));
+        let rules = RULES.replace("value > 8", &format!("{when} AND value > 8"));
+        let files =
+            [("depots.csv", depots), ("sensors.csv", sensors), ("queries.toml", &queries), ("rules.toml", &rules)];
+        Founding::read(folder(&files.map(|(name, text)| (name, text.as_bytes()))).path()).unwrap().warnings()
+    };
+    let sensors = "sensor,depot,kind,product\na,leeds,temperature,vaccine\nd,leeds,door,\nb,köln,temperature,\n";
+    let found = warnings(DEPOTS, sensors, "product = 'vaccine'");
+    assert!(
+        matches!(&found[..], [it] if it.contains("sensors.csv:4: `product` is empty for sensor `b`, and no rule watches")),
+        "{found:?}"
+    );
+    let found = warnings("depot,hub,region\nleeds,north,n\nköln,north,\n", sensors, "region = 'n'");
+    assert!(matches!(&found[..], [it] if it.contains("depots.csv:3: `region` is empty for sensor `b`")), "{found:?}");
+}
+
+#[test]
+fn a_name_that_a_spreadsheet_has_converted_is_named_before_it_retires_a_sensor() {
+    let conversions = [
+        ("00417", "417"),
+        ("123456789012", "1.23457E+11"),
+        ("123456789012", "1,23E+11"),
+        ("100000000412", "1E+11"),
+        ("28E3", "2.80E+04"),
+        ("28E3", "28000"),
+        ("89441000300641313004", "89441000300641300000"),
+        ("1234567", "1,234,567"),
+        ("3.10", "3.1"),
+        ("+447700900123", "447700900123"),
+        ("00417", "'00417"),
+        ("1-2", "02-Jan"),
+        ("1-2", "01. Feb"),
+        ("3/4", "3/4/2027"),
+        ("1-2", "2027-01-02"),
+        ("1-2", "46389"),
+        ("MARCH1", "1-Mar"),
+        ("12:30", "12:30:00"),
+        ("fridge-a", "Fridge-a"),
+        ("fridge-a", "fridge\u{2013}a"),
+        ("fridge a", "fridge  a"),
+        ("kühl", "kÃ¼hl"),
+        ("kühl", "k?hl"),
+    ];
+    for (old, new) in conversions {
+        let warnings = warnings_of_change(&named(&["x", old]), &named(&["x", new]));
+        let expected = format!("sensors.csv:3: sensor `{old}` would be retired, and `{new}` added");
+        assert!(matches!(&warnings[..], [it] if it.starts_with(&expected)), "{old} to {new}: {warnings:?}");
+    }
+    let others = [
+        ("00417", "00418"),
+        ("1-2", "1-3"),
+        ("1-2", "2-1"),
+        ("a", "b"),
+        ("89441000300641313004", "89441000300641313005"),
+    ];
+    for (old, new) in others {
+        assert_eq!(warnings_of_change(&named(&["x", old]), &named(&["x", new])), [""; 0]);
+    }
+}
+
+#[test]
+fn a_name_that_looks_converted_is_named_in_a_new_fleet_and_not_again() {
+    let odd = [
+        "1.23457E+11",
+        "2,8E+15",
+        "02-Jan",
+        "Mar-01",
+        "01/02/2027",
+        "#NAME?",
+        "4711.0",
+        "kÃ¼hl",
+        "89441000300641300000",
+    ];
+    for name in odd {
+        let warnings = warnings_of(&named(&["x", name]));
+        assert!(
+            matches!(&warnings[..], [it] if it.starts_with("sensors.csv:3: the name of sensor")),
+            "{name}: {warnings:?}"
+        );
+        assert_eq!(warnings_of_change(&named(&[name]), &named(&[name, "y"])), [""; 0]);
+    }
+    assert!(
+        warnings_of(&named(&["10450023", "450024", "10450025"]))[0].contains("`450024` is shorter than the 8 digits")
+    );
+    let plain =
+        ["1", "2", "10", "11", "12", "1-2", "1.2.3", "28E3", "market 1", "out-01", "#3", "kühl", "10.0.0.1", "A1"];
+    assert_eq!(warnings_of(&named(&plain)), [""; 0]);
+}
+
+#[test]
+fn a_label_that_a_spreadsheet_has_converted_is_named() {
+    let sensors = |store| format!("sensor,depot,kind,store\na,leeds,temperature,{store}\nb,leeds,temperature,120\n");
+    let rules = RULES.replace("value > 8", "store IN ('007', '120') AND value > 8");
+    let dir = folder(&[("sensors.csv", sensors("7").as_bytes()), ("rules.toml", rules.as_bytes())]);
+    let warnings = Founding::read(dir.path()).unwrap().warnings();
+    assert!(
+        matches!(&warnings[..], [it] if it.contains("`store` is '7' for sensor `a`, but rule `heat` asks for '007'")),
+        "{warnings:?}"
+    );
+    assert!(
+        warnings_of_change(&sensors("007"), &sensors("7"))[0].contains("`store` is '7' for sensor `a`, and was '007'")
+    );
+    assert_eq!(warnings_of_change(&sensors("007"), &sensors("008")), [""; 0]);
+}
+
+#[test]
+fn a_relabel_that_takes_a_sensor_out_of_its_last_rule_is_named() {
+    let warnings = warnings_of_change(SENSORS, &SENSORS.replace("köln,temperature", "köln,temp"));
+    assert_eq!(warnings, ["sensors.csv:3: sensor `fridge 2` would leave rule `heat`, and be in no rule"]);
+}
