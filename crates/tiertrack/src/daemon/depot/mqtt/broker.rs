@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -12,12 +14,14 @@ use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore};
 use tiertrack_query::Time;
 use tokio::net::TcpStream;
+use tokio::sync::Mutex;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::codec::Framed;
 use tokio_util::either::Either;
 
 use super::framing::{Frame, Framing, Outgoing};
+use super::lending::{Lending, OneSession};
 use super::{HungUp, KEEP_ALIVE, hung_up_if_reset};
 use crate::pki::{provider, read_certificates, read_pem};
 
@@ -63,6 +67,11 @@ pub struct Broker {
     tls: Option<(ClientConfig, ServerName<'static>)>,
     connect: Connect,
     sirens_suffix: u16,
+    /// Keeps the depot's session from beginning between the look for it and a clean connection.
+    turn: Mutex<()>,
+    /// A connection under another name has been given the depot's session. To look again would throw the readings out again.
+    has_one_session: AtomicBool,
+    pub(super) lending: Lending,
     /// The depot's own filters. The fleet's mappings bring more.
     pub topics: Vec<String>,
     /// What the depot publishes on. A filter may match that, and its messages are no readings.
@@ -117,31 +126,67 @@ impl Broker {
         };
         let (client_id, keep_alive) = (format!("tiertrack-{depot}"), KEEP_ALIVE.as_secs() as u16);
         let connect = Connect { keep_alive, client_id, clean_session: false, last_will: None, auth };
-        Ok(Some(Broker { address, tls, connect, sirens_suffix: rand::random(), topics: args.topics, own_topic }))
+        let (sirens_suffix, (turn, has_one_session, lending)) = (rand::random(), Default::default());
+        Ok(Some(Broker {
+            address,
+            tls,
+            connect,
+            sirens_suffix,
+            turn,
+            has_one_session,
+            lending,
+            topics: args.topics,
+            own_topic,
+        }))
     }
 
     /// Connects, and says whether the broker still had our session.
     ///
     /// Its certificate is judged at `log_time`, which is right even when the machine's clock is not.
     pub async fn connect(&self, log_time: Time, version_5: Version5) -> anyhow::Result<(Connection, bool)> {
-        self.open(self.connect.clone(), log_time, version_5).await
+        if version_5 != Version5::Needless || self.own_topic.is_none() || !self.has_one_session.load(Relaxed) {
+            return self.open(self.connect.clone(), log_time, version_5).await;
+        }
+        // Only MQTT 5 says that a siren's message was refused. The readings go on as they would without it.
+        let (mut connection, is_resumed) = self.open(self.connect.clone(), log_time, Version5::Wanted).await?;
+        connection.codec_mut().terms.has_ids = false;
+        Ok((connection, is_resumed))
     }
 
     /// A connection under a name of its own. It outlasts a takeover of the session, but not a fault of the broker or the way to it.
     pub async fn connect_bystander(&self, log_time: Time) -> anyhow::Result<Connection> {
-        self.connect_aside(rand::random(), log_time, Version5::Needless).await
+        self.connect_aside(None, log_time, Version5::Needless).await
     }
 
     /// The siren's connections share a name, so that the broker ends each before it takes a message on the next.
     pub async fn connect_for_siren(&self, log_time: Time) -> anyhow::Result<Connection> {
-        self.connect_aside(self.sirens_suffix, log_time, Version5::Wanted).await
+        self.connect_aside(Some(self.sirens_suffix), log_time, Version5::Wanted).await
     }
 
-    async fn connect_aside(&self, suffix: u16, log_time: Time, version_5: Version5) -> anyhow::Result<Connection> {
-        let client_id = format!("{}-{suffix:04x}", self.connect.client_id);
-        let connect =
-            Connect { client_id, clean_session: true, keep_alive: 2 * self.connect.keep_alive, ..self.connect.clone() };
-        Ok(self.open(connect, log_time, version_5).await?.0)
+    /// A connection with a clean session, or else [`OneSession`].
+    ///
+    /// It first asks to resume a session under a name that it has never used, which erases nothing. If there is one, it is the depot's.
+    async fn connect_aside(
+        &self,
+        suffix: Option<u16>,
+        log_time: Time,
+        version_5: Version5,
+    ) -> anyhow::Result<Connection> {
+        let open = |suffix: u16, clean_session| {
+            let (client_id, keep_alive) =
+                (format!("{}-{suffix:04x}", self.connect.client_id), 2 * self.connect.keep_alive);
+            self.open(Connect { client_id, clean_session, keep_alive, ..self.connect.clone() }, log_time, version_5)
+        };
+        let (_turn, unused) = (self.turn.lock().await, self.sirens_suffix ^ rand::random_range(1..=u16::MAX));
+        if self.has_one_session.load(Relaxed) || open(unused, false).await?.1 {
+            self.has_one_session.store(true, Relaxed);
+            bail!(OneSession);
+        }
+        // This also ends the session that was just begun.
+        let connection = open(unused, true).await?.0;
+        let Some(suffix) = suffix else { return Ok(connection) };
+        drop(connection);
+        Ok(open(suffix, true).await?.0)
     }
 
     async fn open(&self, connect: Connect, log_time: Time, version_5: Version5) -> anyhow::Result<(Connection, bool)> {
@@ -182,6 +227,7 @@ impl Broker {
             }
             None => Either::Left(tcp),
         };
+        let _turn = if connect.client_id == self.connect.client_id { Some(self.turn.lock().await) } else { None };
         let mut connection = Framed::new(stream, Framing::new(is_version_5));
         connection.send(Outgoing::Plain(Packet::Connect(connect))).await?;
         match connection.next().await.transpose().map_err(hung_up_if_reset) {

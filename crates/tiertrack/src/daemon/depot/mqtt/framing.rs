@@ -22,6 +22,8 @@ pub enum Frame {
     Message(Publish, Vec<usize>),
     /// The same, with only the start of its payload.
     Oversized(Publish, Vec<usize>),
+    /// A message that the depot published, by its packet id, and the broker's reason. Only MQTT 5 says so.
+    Refused(u16, anyhow::Error),
     Other(Packet),
 }
 
@@ -45,11 +47,13 @@ pub struct Terms {
     pub retains: bool,
     /// It takes messages at QoS 1.
     pub acknowledges: bool,
+    /// It hangs up on a client that sends a longer packet.
+    pub most_bytes: usize,
 }
 
 impl Default for Terms {
     fn default() -> Terms {
-        Terms { has_ids: false, keep_alive: KEEP_ALIVE, retains: true, acknowledges: true }
+        Terms { has_ids: false, keep_alive: KEEP_ALIVE, retains: true, acknowledges: true, most_bytes: usize::MAX }
     }
 }
 
@@ -91,7 +95,10 @@ impl Decoder for Framing {
             let (message, ids) = message::read(packet.freeze(), self.is_version_5)?;
             if fits { Frame::Message(message, ids) } else { Frame::Oversized(message, ids) }
         } else if self.is_version_5 {
-            Frame::Other(version_5::decode(packet, &mut self.terms)?)
+            match version_5::refusal(head.byte1, &packet[head.frame_length() - head.remaining_len..]) {
+                Some(refusal) => refusal,
+                None => Frame::Other(version_5::decode(packet, &mut self.terms)?),
+            }
         } else {
             Frame::Other(Packet::read(&mut packet, MAX_PACKET)?)
         }))
@@ -143,7 +150,7 @@ mod tests {
                 buffer.extend_from_slice(chunk);
                 loop {
                     match framing.decode(&mut buffer) {
-                        Ok(Some(Frame::Message(..) | Frame::Other(_))) => whole += 1,
+                        Ok(Some(Frame::Message(..) | Frame::Refused(..) | Frame::Other(_))) => whole += 1,
                         Ok(Some(Frame::Oversized(..))) => oversized += 1,
                         Ok(None) => break,
                         Err(_) => break 'link,

@@ -14,6 +14,7 @@ mod copies;
 mod dead_letters;
 mod former;
 mod framing;
+mod lending;
 mod message;
 mod old_spool;
 mod publishing;
@@ -43,6 +44,7 @@ use self::broker::{Connection, Version5};
 pub use self::dead_letters::{DeadLetters, Unusable};
 use self::former::Former;
 use self::framing::{Frame, MAX_PACKET, Outgoing};
+use self::lending::Lent;
 use self::queue_end::QueueEnd;
 use self::redeliveries::Redeliveries;
 use self::store::Store;
@@ -178,6 +180,7 @@ async fn session(
     let (mut connection, resumed) =
         timeout(KEEP_ALIVE, broker.connect(task.log_time(), version_5)).await.context("no answer")??;
     let terms = connection.codec().terms;
+    let mut lent = broker.lending.lend(terms);
     // A broker may want pings more often than the depot wants answers.
     let (mut ping_at, mut check_at, mut heard) =
         (Instant::now() + terms.keep_alive / 2, Instant::now() + KEEP_ALIVE / 2, true);
@@ -206,6 +209,7 @@ async fn session(
         }
         let (last_move, queue_taken) = (vocabulary.last_move, queue_end.taken);
         replies.extend(subscriptions.packets(Instant::now(), vocabulary));
+        replies.extend(lent.packet());
         if subscriptions.are_in_place() {
             task.metrics.mqtt_connected.set(1);
         }
@@ -223,7 +227,7 @@ async fn session(
 
         // It wakes now and then, to see whether the mappings have changed.
         let wake_at = ping_at.min(Instant::now() + RETRY / 2);
-        let receiving = receive(&mut connection, subscriptions, &mut store.redeliveries, &mut queue_end);
+        let receiving = receive(&mut connection, subscriptions, &mut store.redeliveries, &mut queue_end, &mut lent);
         let mut has_retained = false;
         if held_bytes >= MOST_HELD {
             drop(receiving);
@@ -318,6 +322,7 @@ async fn receive(
     subscriptions: &mut Subscriptions,
     redeliveries: &mut Redeliveries,
     queue_end: &mut QueueEnd,
+    lent: &mut Lent,
 ) -> (Received, anyhow::Result<()>) {
     let (mut received, mut bytes) = (Received::default(), 0);
     let mut next = Some(connection.next().await.unwrap_or_else(|| Err(HungUp.into())));
@@ -342,6 +347,8 @@ async fn receive(
                 redeliveries.ping_answered();
                 queue_end.ping_answered();
             }
+            Ok(Frame::Other(Packet::PubAck(reply))) => lent.answered(reply.pkid, Ok(())),
+            Ok(Frame::Refused(pkid, why)) => lent.answered(pkid, Err(why)),
             Ok(Frame::Other(_)) => return (received, Err(anyhow!("the broker sent a packet that it should not"))),
             Err(error) => return (received, Err(hung_up_if_reset(error))),
         }

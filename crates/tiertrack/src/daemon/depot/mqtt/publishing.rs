@@ -1,4 +1,5 @@
 //! Publishes the siren's state. It has a connection of its own, since that of the readings stands still while they cannot be logged.
+//! Only at a broker that allows no second one does it [borrow](super::lending) theirs.
 //!
 //! That is in MQTT 5 if the broker has it. In 3.1.1, a broker may acknowledge a message that it has refused, so there the message is read back.
 
@@ -6,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::future::{Fuse, FusedFuture};
 use futures_util::{FutureExt, SinkExt, StreamExt};
@@ -17,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::HungUp;
 use super::broker::{Broker, Connection};
 use super::framing::{Frame, Outgoing, Terms};
+use super::lending::{Borrowed, OneSession};
 use crate::daemon::depot::siren::State;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,8 +35,8 @@ impl Broker {
         log_time: Time,
         mut state: State,
     ) -> anyhow::Result<Infallible> {
-        let mut connection = self.connect_publisher(log_time).await?;
-        let Terms { retains, keep_alive, .. } = connection.codec().terms;
+        let mut line = self.connect_publisher(log_time).await?;
+        let Terms { retains, keep_alive, .. } = line.terms();
         let mut read_back = Box::pin(Fuse::terminated());
         state.mark_changed();
         loop {
@@ -50,17 +52,17 @@ impl Broker {
                 changed = state.changed() => changed?,
                 () = sleep(REPEAT_EVERY.min(keep_alive / 2)), if !retains => {}
                 () = sleep(keep_alive / 2), if retains => {
-                    exchange(&mut connection, Packet::PingReq).await?;
+                    line.ping().await?;
                     continue;
                 }
                 // Mosquitto acknowledges what it drops, and then hangs up.
-                _ = connection.next(), if is_confirmed => bail!(HungUp),
+                () = line.ended(), if is_confirmed => bail!(HungUp),
             }
             let body = state.borrow_and_update().clone();
-            if let Err(error) = publish(&mut connection, &topic, body.clone(), true).await {
+            if let Err(error) = line.publish(&topic, body.clone(), true).await {
                 return Err(self.after_refusal(error, &topic, log_time, state).await);
             }
-            if !connection.codec().is_version_5 {
+            if matches!(&line, Line::Own(connection) if !connection.codec().is_version_5) {
                 read_back.set(self.read_back(&topic, log_time, body).fuse());
             }
         }
@@ -79,7 +81,7 @@ impl Broker {
                     Frame::Message(it, _) if it.payload == body => return anyhow::Ok(()),
                     Frame::Oversized(it, _) if body.starts_with(&it.payload) => return Ok(()),
                     Frame::Message(..) | Frame::Oversized(..) => has_another = true,
-                    Frame::Other(_) => {}
+                    Frame::Refused(..) | Frame::Other(_) => {}
                 }
             }
         };
@@ -113,15 +115,21 @@ impl Broker {
         let short = shortened(&body);
         let tries = [(short.clone(), true), (Some(body), false), (short, false)];
         for (body, retain) in tries.into_iter().filter_map(|(body, retain)| Some((body?, retain))) {
-            if publish(&mut self.connect_publisher(log_time).await?, topic, body, retain).await.is_ok() {
+            if self.connect_publisher(log_time).await?.publish(topic, body, retain).await.is_ok() {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    async fn connect_publisher(&self, log_time: Time) -> anyhow::Result<Connection> {
-        timeout(TIMEOUT, self.connect_for_siren(log_time)).await.context("it does not answer")?
+    async fn connect_publisher(&self, log_time: Time) -> anyhow::Result<Line> {
+        let connect = async {
+            match self.connect_for_siren(log_time).await {
+                Err(error) if error.is::<OneSession>() => self.lending.borrow().await.map(Line::Borrowed),
+                own => own.map(|connection| Line::Own(Box::new(connection))),
+            }
+        };
+        timeout(TIMEOUT, connect).await.context("it does not answer")?
     }
 }
 
@@ -133,14 +141,50 @@ fn shortened(body: &[u8]) -> Option<Bytes> {
     Some(serde_json::json!({ "open": [one], "more": open.len() - 1 }).to_string().into())
 }
 
-async fn publish(connection: &mut Connection, topic: &str, body: Bytes, retain: bool) -> anyhow::Result<()> {
-    let Terms { retains, acknowledges, .. } = connection.codec().terms;
-    let message = Publish { retain: retain && retains, ..Publish::from_bytes(topic, QoS::AtMostOnce, body) };
-    if acknowledges {
-        return exchange(connection, Packet::Publish(Publish { qos: QoS::AtLeastOnce, pkid: 1, ..message })).await;
+enum Line {
+    Own(Box<Connection>),
+    Borrowed(Borrowed),
+}
+
+impl Line {
+    fn terms(&self) -> Terms {
+        match self {
+            Line::Own(connection) => connection.codec().terms,
+            Line::Borrowed(borrowed) => borrowed.terms,
+        }
     }
-    connection.feed(Outgoing::Plain(Packet::Publish(message))).await?;
-    exchange(connection, Packet::PingReq).await
+
+    async fn publish(&mut self, topic: &str, body: Bytes, retain: bool) -> anyhow::Result<()> {
+        let Terms { retains, acknowledges, most_bytes, .. } = self.terms();
+        let (qos, pkid) = if acknowledges { (QoS::AtLeastOnce, 1) } else { (QoS::AtMostOnce, 0) };
+        let message = Publish { retain: retain && retains, pkid, ..Publish::from_bytes(topic, qos, body) };
+        // MQTT 5 adds a byte for its properties, which may lengthen the length.
+        ensure!(message.size() + 2 <= most_bytes, "the broker takes no packet of over {most_bytes} bytes");
+        match self {
+            Line::Own(connection) if acknowledges => exchange(connection, Packet::Publish(message)).await,
+            Line::Own(connection) => {
+                connection.feed(Outgoing::Plain(Packet::Publish(message))).await?;
+                exchange(connection, Packet::PingReq).await
+            }
+            Line::Borrowed(borrowed) => {
+                timeout(TIMEOUT, borrowed.publish(message)).await.context("it does not answer")?
+            }
+        }
+    }
+
+    async fn ping(&mut self) -> anyhow::Result<()> {
+        match self {
+            Line::Own(connection) => exchange(connection, Packet::PingReq).await,
+            Line::Borrowed(_) => Ok(()),
+        }
+    }
+
+    async fn ended(&mut self) {
+        match self {
+            Line::Own(connection) => drop(connection.next().await),
+            Line::Borrowed(borrowed) => borrowed.ended().await,
+        }
+    }
 }
 
 async fn exchange(connection: &mut Connection, packet: Packet) -> anyhow::Result<()> {
@@ -150,6 +194,7 @@ async fn exchange(connection: &mut Connection, packet: Packet) -> anyhow::Result
     };
     match timeout(TIMEOUT, reply).await.context("it does not answer")?? {
         Some(Frame::Other(Packet::PubAck(_) | Packet::PingResp)) => Ok(()),
+        Some(Frame::Refused(_, why)) => Err(why),
         _ => bail!(HungUp),
     }
 }

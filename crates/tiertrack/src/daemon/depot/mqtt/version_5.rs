@@ -9,13 +9,20 @@ use rumqttc::{
 use rumqttc_v5 as v5;
 use tokio_util::bytes::BytesMut;
 
-use super::framing::{Outgoing, Terms};
+use super::framing::{Frame, Outgoing, Terms};
 use super::{HungUp, KEEP_ALIVE};
 
 /// The broker has said why it hangs up, and that is not for another client's sake.
 #[derive(Debug, thiserror::Error)]
 #[error("{0:?}")]
 pub struct Dismissed(v5::DisconnectReasonCode);
+
+/// A packet, if it refuses a message. The library takes only the reasons that the standard lists, and Mosquitto gives others.
+pub fn refusal(first_byte: u8, body: &[u8]) -> Option<Frame> {
+    let (0x40, &[high, low, code @ 0x80..=0xff, ..]) = (first_byte, body) else { return None };
+    let reason = v5::DisconnectReasonCode::try_from(code).map_or(format!("{code:#x}"), |reason| format!("{reason:?}"));
+    Some(Frame::Refused(u16::from_be_bytes([high, low]), anyhow::anyhow!("the broker refused the message: {reason}")))
+}
 
 /// Decodes one whole packet that is no message. The one that accepts a connection sets the `terms`.
 pub fn decode(mut bytes: BytesMut, terms: &mut Terms) -> anyhow::Result<Packet> {
@@ -41,10 +48,7 @@ pub fn decode(mut bytes: BytesMut, terms: &mut Terms) -> anyhow::Result<Packet> 
             });
             Packet::SubAck(SubAck { pkid, return_codes: return_codes.collect() })
         }
-        v5::Packet::PubAck(v5::PubAck { pkid, reason, .. }) => match reason {
-            v5::PubAckReason::Success | v5::PubAckReason::NoMatchingSubscribers => Packet::PubAck(PubAck::new(pkid)),
-            reason => bail!("the broker refused the message: {reason:?}"),
-        },
+        v5::Packet::PubAck(reply) => Packet::PubAck(PubAck::new(reply.pkid)),
         v5::Packet::UnsubAck(reply) => Packet::UnsubAck(UnsubAck::new(reply.pkid)),
         v5::Packet::PingResp => Packet::PingResp,
         v5::Packet::Disconnect(farewell) => {
@@ -66,6 +70,7 @@ fn terms_of(properties: Option<&v5::ConnAckProperties>) -> Terms {
         keep_alive: seconds.map_or(KEEP_ALIVE, |seconds| Duration::from_secs(seconds.into()).min(KEEP_ALIVE)),
         retains: properties.is_none_or(|it| it.retain_available != Some(0)),
         acknowledges: properties.is_none_or(|it| it.max_qos != Some(0)),
+        most_bytes: properties.and_then(|it| it.max_packet_size).map_or(usize::MAX, |most| most as usize),
     }
 }
 

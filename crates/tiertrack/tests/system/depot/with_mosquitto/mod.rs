@@ -7,6 +7,7 @@ mod kept;
 mod mappings;
 mod moves;
 mod moves_in_outages;
+mod one_session;
 mod order;
 mod repeats;
 mod restores;
@@ -58,6 +59,10 @@ impl Mosquitto {
     }
 
     fn start_with(network: &mut Network, tls: bool, more_settings: &str) -> Mosquitto {
+        Mosquitto::start_with_listener(network, tls, (more_settings, ""))
+    }
+
+    fn start_with_listener(network: &mut Network, tls: bool, (more_settings, of_listener): (&str, &str)) -> Mosquitto {
         let [plain, secure] = [(); 2].map(|()| crate::common::free_address().port());
         let (config, cert, key) =
             (network.path("mosquitto.conf"), network.path("broker.pem"), network.path("broker.key"));
@@ -67,7 +72,7 @@ impl Mosquitto {
         let (cert, key) = (cert.display(), key.display());
         // Started as root, it would otherwise become a user that cannot read these files.
         let settings = format!(
-            "user root\nallow_anonymous true\nmax_queued_messages 0\nlistener {plain} 127.0.0.1\n\
+            "user root\nallow_anonymous true\nmax_queued_messages 0\nlistener {plain} 127.0.0.1\n{of_listener}\
              listener {secure} 127.0.0.1\ncertfile {cert}\nkeyfile {key}\n"
         );
         fs::write(&config, more_settings.to_owned() + &settings).unwrap();
@@ -75,7 +80,7 @@ impl Mosquitto {
         let process = process.expect("mosquitto is not installed, or not on the PATH");
         let stream = eventually("mosquitto listens", || TcpStream::connect(("127.0.0.1", plain)).ok());
         let mut broker = Mosquitto { process, address: stream.peer_addr().unwrap(), stream, sent: 0 };
-        broker.send(Packet::Connect(Connect { keep_alive: 0, ..Connect::new("publisher") }));
+        broker.send(Packet::Connect(login("publisher")));
 
         let command = &mut network.node_mut("d1").command;
         command.push(format!("--mqtt=127.0.0.1:{}", if tls { secure } else { plain }));
@@ -92,7 +97,7 @@ impl Mosquitto {
         let mut command = Command::new("mosquitto");
         self.process = command.arg("-c").arg(network.path("mosquitto.conf")).stderr(Stdio::null()).spawn().unwrap();
         self.stream = eventually("mosquitto listens", || TcpStream::connect(self.address).ok());
-        self.send(Packet::Connect(Connect { keep_alive: 0, ..Connect::new("publisher") }));
+        self.send(Packet::Connect(login("publisher")));
     }
 
     /// Waits until it has all that has been published.
@@ -114,6 +119,10 @@ impl Mosquitto {
         packet.write(&mut bytes, usize::MAX).unwrap();
         self.stream.write_all(&bytes).unwrap();
     }
+}
+
+fn login(name: &str) -> Connect {
+    Connect { keep_alive: 0, auth: rumqttc::ConnectAuth::Username { username: name.into() }, ..Connect::new(name) }
 }
 
 impl Drop for Mosquitto {

@@ -12,7 +12,7 @@ pub const TOPIC: &str = "readings/alarm";
 pub fn retained(broker: &Mosquitto) -> Option<Value> {
     let (mut stream, mut bytes) = (TcpStream::connect(broker.address).ok()?, BytesMut::new());
     let subscribe = rumqttc::Subscribe { pkid: 1, ..rumqttc::Subscribe::new(TOPIC, QoS::AtMostOnce) };
-    for packet in [Packet::Connect(Connect::new("siren")), Packet::Subscribe(subscribe)] {
+    for packet in [Packet::Connect(login("siren")), Packet::Subscribe(subscribe)] {
         packet.write(&mut bytes, usize::MAX).unwrap();
     }
     stream.write_all(&bytes.split()).and_then(|()| stream.set_read_timeout(Some(Duration::from_secs(1)))).ok()?;

@@ -63,9 +63,10 @@ pub fn accept_session(listener: &TcpListener, others: &mut Vec<TcpStream>) -> Tc
             continue;
         }
         let Some(Packet::Connect(connect)) = next_packet(&mut stream) else { continue };
-        // A CONNACK that accepts, with the session present.
-        drop(stream.write_all(&[0x20, 2, 1, 0]));
-        if !connect.clean_session {
+        // A CONNACK that accepts. Only the depot's session is present.
+        let is_session = connect.client_id == "tiertrack-d1";
+        drop(stream.write_all(&[0x20, 2, is_session.into(), 0]));
+        if is_session {
             return stream;
         }
         others.push(stream);
