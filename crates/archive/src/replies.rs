@@ -17,6 +17,10 @@ enum Unfit {
     Page,
     #[error("the reply is not a listing. The store may be down behind a proxy")]
     NoListing,
+    #[error(
+        "the reply lists buckets, and not this one's objects. With AWS_VIRTUAL_HOSTED_STYLE_REQUEST, AWS_ENDPOINT must name the bucket"
+    )]
+    Buckets,
     #[error("the store cut a listing short, and gave no token to go on from. It must support ListObjectsV2")]
     CutShort,
 }
@@ -67,12 +71,35 @@ fn check_listing(body: &[u8]) -> Result<(), Unfit> {
     let mut reader = quick_xml::Reader::from_reader(body);
     loop {
         match reader.read_event() {
-            // Stores differ in the rest of its name.
-            Ok(Event::Start(root) | Event::Empty(root)) if root.local_name().as_ref().starts_with("List") => break,
+            Ok(Event::Start(root) | Event::Empty(root)) => match root.local_name().as_ref() {
+                "ListAllMyBucketsResult" | "ListAllMyDirectoryBucketsResult" | "ListBucketsResult" => {
+                    return Err(Unfit::Buckets);
+                }
+                // Stores differ in the rest of its name.
+                name if name.starts_with("ListBucket") || name.starts_with("ListObjects") => break,
+                _ => return Err(Unfit::NoListing),
+            },
             Ok(Event::Decl(_) | Event::Comment(_) | Event::Text(_)) => {}
             _ => return Err(Unfit::NoListing),
         }
     }
     let end: End = quick_xml::de::from_reader(body).map_err(|_| Unfit::NoListing)?;
     if end.is_truncated && end.next_continuation_token.is_empty() { Err(Unfit::CutShort) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_list_of_objects_is_a_listing() {
+        let check = |root: &str| check_listing(format!("<?xml version='1.0'?><{root} xmlns='s3'></{root}>").as_bytes());
+        assert!(
+            ["ListBucketResult", "ListBucketV2Result", "ListObjectsV2Output"]
+                .into_iter()
+                .all(|root| check(root).is_ok())
+        );
+        assert!(matches!(check("ListAllMyBucketsResult"), Err(Unfit::Buckets)));
+        assert!(matches!(check("ListMultipartUploadsResult"), Err(Unfit::NoListing)));
+    }
 }
