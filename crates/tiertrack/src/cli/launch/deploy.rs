@@ -119,18 +119,37 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn read_hosts(path: &Path) -> anyhow::Result<Vec<Line>> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let mut lines = Vec::new();
-    for (number, line) in (1..).zip(text.lines()) {
-        let words: Vec<_> = line.split_whitespace().take_while(|word| !word.starts_with('#')).collect();
-        let is_host = |word: &str| word.chars().all(|it| it.is_ascii_alphanumeric() || "-_.:".contains(it));
-        match (&words[..], words.get(1).and_then(|role| Role::from_str(role, false).ok())) {
-            ([], _) => {}
-            ([host, _, node @ ..], Some(role)) if node.len() <= usize::from(role != Role::Root) && is_host(host) => {
-                lines.push(Line { host: (*host).into(), role, node: node.first().map(|&node| node.into()) });
+    for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
+        let (host, rest) = next_word(line);
+        let (role, rest) = next_word(rest);
+        let is_host = host.chars().all(|it| it.is_ascii_alphanumeric() || "-_.:".contains(it));
+        match (Role::from_str(role, false), node_name(rest)) {
+            _ if host.is_empty() || host.starts_with('#') => {}
+            (Ok(role), Some(node)) if is_host && (node.is_empty() || role != Role::Root) => {
+                lines.push(Line { host: host.into(), role, node: Some(node).filter(|it| !it.is_empty()) });
             }
             _ => bail!("{}:{number}: write `HOST root`, `HOST hub [NAME]` or `HOST depot [NAME]`", path.display()),
         }
     }
     Ok(lines)
+}
+
+fn next_word(text: &str) -> (&str, &str) {
+    let (word, rest) = text.trim().split_once(char::is_whitespace).unwrap_or((text.trim(), ""));
+    (word, rest.trim())
+}
+
+/// The end of a line, without any comment or quotes. No node's name has a backslash, so one only keeps a space or a `#` in it.
+fn node_name(text: &str) -> Option<String> {
+    let is_comment = |text: &str| text.is_empty() || text.starts_with('#');
+    if let Some(quote) = text.chars().next().filter(|it| ['"', '\''].contains(it))
+        && let Some((name, rest)) = text[1..].split_once(quote)
+    {
+        return is_comment(rest.trim()).then(|| name.to_owned());
+    }
+    let comment =
+        text.match_indices('#').find(|&(at, _)| text[..at].chars().next_back().is_none_or(char::is_whitespace));
+    Some(text[..comment.map_or(text.len(), |it| it.0)].trim_end().replace('\\', ""))
 }
 
 fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan> {
@@ -141,7 +160,11 @@ fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan
     for Line { role, node, .. } in lines {
         let Some(node) = node else { continue };
         let known = members.iter().any(|member| member.0 == *role && member.1 == *node);
-        ensure!(known, "{} names {role} {node}, which the fleet does not have", args.hosts.display());
+        ensure!(
+            known,
+            "{} names {role} {node}, which the fleet does not have; give one name a line, in quotes if it has a #",
+            args.hosts.display()
+        );
     }
     let mut next_port = HashMap::<&str, u16>::new();
     for site in &earlier {
@@ -235,4 +258,34 @@ fn unit(node: &Node, settings: &Path, config: &Folder, state: &Folder, archive: 
         writable = writable.join(" "),
         environment = environment.replace('%', "%%"),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_with_spaces_may_be_written_plain_quoted_or_escaped() {
+        let lines = [
+            ("\u{feff}a hub North East", "North East"),
+            ("a\thub  North East  # the new one\r", "North East"),
+            ("a hub \"North East\" # it's new", "North East"),
+            ("a hub North\\ East", "North East"),
+            ("a depot 'Store #12'", "Store #12"),
+            ("a depot Store\\ \\#12", "Store #12"),
+            ("a depot O'Hare#2", "O'Hare#2"),
+            ("a depot 's-Hertogenbosch", "'s-Hertogenbosch"),
+            ("a depot # any", ""),
+        ];
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (line, name) in lines {
+            fs::write(&file, format!("{line}\n\n# a comment\n")).unwrap();
+            let read = read_hosts(file.path()).unwrap().into_iter().map(|it| it.node.unwrap_or_default());
+            assert_eq!(Vec::from_iter(read), [name], "{line}");
+        }
+        for line in ["a root r1", "a hub \"North\" East", "a"] {
+            fs::write(&file, line).unwrap();
+            assert!(read_hosts(file.path()).is_err_and(|error| error.to_string().contains(":1: write")), "{line}");
+        }
+    }
 }
