@@ -87,7 +87,7 @@ impl DrillDown {
 
 /// The roots ask only a depot that the token may see, so any that it names is this one.
 fn own_numbers<'a>(numbering: &'a Numbering, only: &'a Selector) -> impl Fn(SensorNo) -> bool {
-    numbering.admitted(only.0.get("depot").map_or("", String::as_str), only)
+    numbering.admitted(only.get("depot").unwrap_or(""), only)
 }
 
 /// A lost disk may have gone on logging until this one's first reading after the reset, and so may have had any between that and
@@ -104,10 +104,15 @@ fn may_lack(log: &dyn Log, from: Time, to: Time) -> bool {
 pub struct HistoryRead(Task);
 
 impl<L: Log> super::Depot<L> {
-    /// `None` if it has never had such a sensor.
-    pub fn begin_history(&self, name: &str, (from, to): (Time, Time), points: u16) -> Option<HistoryRead> {
+    /// It has the readings that were logged under `only`'s labels. `None` if it has never had such a sensor.
+    pub fn begin_history(
+        &self,
+        (name, only): (&str, Selector),
+        (from, to): (Time, Time),
+        points: u16,
+    ) -> Option<HistoryRead> {
         let sensor = self.numbering.at_root(*self.numbering.all_of_name(name).last()?)?;
-        Some(HistoryRead(Task::new(0, Question::History { sensor, from, to, points })))
+        Some(HistoryRead(Task { only, ..Task::new(0, Question::History { sensor, from, to, points }) }))
     }
 
     /// Reads one piece. After the last it returns the samples, and whether the log may lack some of the period.

@@ -11,6 +11,8 @@ const MOST_LABELS: usize = 16;
 const LONGEST_LABEL: usize = 500;
 
 /// The sensors that have all of these labels, or all sensors if there are none. `sensor` and `depot` count as labels.
+///
+/// A label's name may be in any case, as in SQL. Its text may not.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(transparent)]
 pub struct Selector(pub BTreeMap<String, String>);
@@ -22,13 +24,25 @@ impl Selector {
 
     pub fn check(&self) -> Result<(), String> {
         let fits = self.0.len() <= MOST_LABELS && self.0.iter().all(|it| it.0.len() + it.1.len() <= LONGEST_LABEL);
+        if let Some((name, _)) = self.0.iter().find(|(name, text)| self.get(name) != Some(text.as_str())) {
+            return Err(format!("a sensor must have all of the labels, so give `{name}` once"));
+        }
         fits.then_some(()).ok_or_else(|| format!("give up to {MOST_LABELS} labels, of up to {LONGEST_LABEL} bytes"))
     }
 
-    /// Whether these names and texts include all of its own. No name may come twice.
+    /// The text that it wants under a name.
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.0.iter().find(|it| it.0.eq_ignore_ascii_case(name)).map(|it| it.1.as_str())
+    }
+
+    /// Whether these names and texts include all of its own.
     pub fn is_among<'a>(&self, labels: impl IntoIterator<Item = (&'a str, &'a str)>) -> bool {
-        let own = labels.into_iter().filter(|&(name, text)| self.0.get(name).is_some_and(|wanted| wanted == text));
-        own.take(self.0.len()).count() == self.0.len()
+        let mut wanted = Vec::from_iter(&self.0);
+        let mut labels = labels.into_iter();
+        while let Some((name, text)) = labels.next().filter(|_| !wanted.is_empty()) {
+            wanted.retain(|it| !(it.0.eq_ignore_ascii_case(name) && it.1 == text));
+        }
+        wanted.is_empty()
     }
 
     pub fn admits<'a>(
@@ -73,5 +87,23 @@ impl Selector {
 impl fmt::Display for Selector {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(&Vec::from_iter(self.0.iter().map(|(name, text)| format!("{name}={text}"))).join(", "))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn of(labels: &[(&str, &str)]) -> Selector {
+        Selector(labels.iter().map(|&(name, text)| (name.into(), text.into())).collect())
+    }
+
+    #[test]
+    fn a_name_may_be_in_any_case_and_a_text_may_not() {
+        let admits = |labels| of(labels).admits("d1", "s1", [("Customer", "acme")]);
+        assert!(admits(&[("customer", "acme"), ("DEPOT", "d1")]) && admits(&[]));
+        assert!(!admits(&[("customer", "Acme")]));
+        let contrary = [("customer", "acme"), ("CUSTOMER", "other")];
+        assert!(!admits(&contrary) && of(&contrary).check().unwrap_err().contains("once"));
     }
 }

@@ -22,6 +22,8 @@ export const token = {
   },
   /** Someone has signed in with another, in this tab or any other. */
   isReplaced: () => token.get() !== localStorage.getItem(TOKEN),
+  /** Tells one token from another of the same name, and is too short to give it away. */
+  mark: () => [...(token.get() ?? "")].reduce((hash, it) => Math.imul(hash ^ it.charCodeAt(0), 16_777_619) >>> 0, 0).toString(36),
   set: (value) => localStorage.setItem(TOKEN, needed(bare(value))),
   forget: () => localStorage.removeItem(TOKEN),
 };

@@ -6,14 +6,14 @@ import { connectToDepot, depot } from "./depot.js";
 import { clock, duration } from "./format.js";
 import { connect, link, repeat } from "./live.js";
 import { queryDrafts } from "./query-draft.js";
-import { href, route, scrollForNew, takeToken } from "./route.js";
+import { claimAddress, href, route, scrollForNew, takeToken } from "./route.js";
 import { store } from "./store.js";
 import { html, render } from "./vendor/htm-preact.js";
 import { Alarms } from "./views/alarms.js";
 import { Answers } from "./views/answers.js";
-import { Excursions } from "./views/excursions.js";
+import { Excursions, toAcknowledge } from "./views/excursions.js";
 import { Network } from "./views/network.js";
-import { sendNotes, unsentNotes } from "./views/notes.js";
+import { returnFocus, sendNotes, unsentNotes } from "./views/notes.js";
 import { Overview } from "./views/overview.js";
 import { Sensors } from "./views/sensors.js";
 
@@ -35,7 +35,7 @@ function App() {
   const isLost = store.time !== null && !link.isLive();
   const isReady = store.time !== null && store.caller?.token === token.get();
   const waiting = {
-    excursions: store.counts ? store.counts.open_unacknowledged + store.counts.ended_unacknowledged : 0,
+    excursions: toAcknowledge(),
     alarms: store.alarms?.active.length ?? 0,
   };
   const total = waiting.excursions + waiting.alarms;
@@ -101,6 +101,7 @@ function SignIn() {
 
 function signOut() {
   token.forget();
+  history.replaceState({}, "", "#/");
   location.reload();
 }
 
@@ -110,12 +111,14 @@ function redraw() {
   if (isLeaving) return;
   takeToken();
   isLeaving = token.isReplaced();
+  if (store.caller?.token === token.get()) claimAddress();
   render(isLeaving ? null : html`<${App} />`, document.body);
+  returnFocus();
   if (isLeaving) location.reload();
 }
 
 redraw();
-history.replaceState("visited", "");
+history.replaceState(history.state ?? {}, "");
 (isDepot ? connectToDepot : connect)();
 repeat(sendNotes, RESEND_MS);
 setInterval(redraw, REDRAW_MS);
@@ -124,5 +127,6 @@ addEventListener("storage", redraw);
 addEventListener("hashchange", (event) => {
   redraw();
   scrollForNew(event);
+  if (store.caller?.token === token.get()) claimAddress();
 });
 document.addEventListener("visibilitychange", redraw);

@@ -1,6 +1,7 @@
 // A number over time, in the band that holds its truth. What was not current is dashed, and its band is amber.
 
 import { clock, moment, withUnit } from "./format.js";
+import { store } from "./store.js";
 import { html, useLayoutEffect, useRef } from "./vendor/htm-preact.js";
 
 const NEAR = 4;
@@ -46,12 +47,17 @@ function columns(points) {
   ];
 }
 
+/** The marks of a time axis, which are `step` seconds apart. They have dates, unless all are of the last day. */
+function stamps(times, step) {
+  const isRecent = step < 43_200 && (store.time ?? 0) - times[0] <= 86_400_000;
+  return times.map((time) => (isRecent ? clock(time).slice(0, step >= 60 ? 5 : 8) : moment(time).slice(5, step >= 86_400 ? 10 : 16)));
+}
+
 function options(width, height, bare, ruled, unit) {
   const value = (_, shown) => withUnit(shown, unit);
   const line = (label, stroke, rest) => ({ label, stroke, value, points: { show: false }, ...rest });
   const grid = { stroke: colour("line"), width: 1 };
   const axis = { show: !bare, stroke: colour("dim"), font: "11px Inter", grid, ticks: { show: false } };
-  const stamp = (time, step, count) => (step >= 43_200 || step * (count - 1) > 86_400 ? moment(time).slice(5, 16) : clock(time).slice(0, step >= 60 ? 5 : 8));
   const range = (_, least, most) => {
     // A sparkline runs from zero to its mark. On a full chart, a distant mark would flatten the band to nothing.
     const isNear = (mark) =>
@@ -74,7 +80,7 @@ function options(width, height, bare, ruled, unit) {
         ...axis,
         size: 28,
         space: 90,
-        values: (_, times, _axis, _space, step) => times.map((s) => stamp(s * 1000, step, times.length)),
+        values: (_, times, _axis, _space, step) => stamps(times.map((seconds) => seconds * 1000), step),
       },
       { ...axis, size: 62, values: (_, levels) => levels.map((level) => withUnit(level, unit)) },
     ],

@@ -1,11 +1,21 @@
-// What someone has typed and not yet saved. It is in the browser's storage under their token's name, so it outlasts a
+// What someone has typed and not yet saved. It is in the browser's storage under a mark of their token, so it outlasts a
 // change of view, a reload and a sign-out, and nobody who signs in after them can save it as their own.
 
 let owner = "";
 
-/** @param {string} name The name of the token that is signed in. */
-export function setOwner(name) {
-  owner = name;
+/**
+ * @param {string} name The name of the token that is signed in. Another may be given that name later.
+ * @param {string} mark
+ */
+export function setOwner(name, mark) {
+  owner = `${name}#${mark}`;
+  // Releases before 0.6 kept drafts under the name alone.
+  for (const [item, text] of Object.entries(localStorage)) {
+    const [prefix, kind, earlier, ...key] = item.split("/");
+    if (prefix !== "tiertrack.drafts" || earlier !== name) continue;
+    localStorage.setItem([prefix, kind, owner, ...key].join("/"), text);
+    localStorage.removeItem(item);
+  }
 }
 
 /**

@@ -35,13 +35,26 @@ export function estimate({ value, low, high }) {
   return number(value, width >= 20 ? 0 : width >= 0.05 ? 2 : 3);
 }
 
+/** Within a twentieth of the truth, since stock is kept or thrown away by it. */
 export function duration(ms) {
   if (ms === null) return "never";
   const seconds = Math.max(0, ms) / 1000;
   if (seconds < 10) return `${seconds.toFixed(1)} s`;
   if (seconds < 120) return `${Math.floor(seconds)} s`;
+  const inTwo = (large, largeName, small, smallName) => {
+    const rest = Math.floor((seconds % large) / small);
+    return `${Math.floor(seconds / large)} ${largeName}${rest ? ` ${rest} ${smallName}` : ""}`;
+  };
+  if (seconds < 1200) return inTwo(60, "min", 1, "s");
   if (seconds < 7200) return `${Math.floor(seconds / 60)} min`;
-  return seconds < 172_800 ? `${Math.floor(seconds / 3600)} h` : `${Math.floor(seconds / 86_400)} days`;
+  return seconds < 172_800 ? inTwo(3600, "h", 60, "min") : inTwo(86_400, "days", 3600, "h");
+}
+
+/** Gives a sensor's labels, without those that all of these have alike, such as their region. */
+export function tellingLabels(sensors) {
+  const names = Object.keys(sensors[0]?.labels ?? {});
+  const telling = names.filter((name) => sensors.length === 1 || sensors.some((it) => it.labels[name] !== sensors[0].labels[name]));
+  return (labels) => labelled(Object.fromEntries(telling.map((name) => [name, labels[name]]))).join(" · ");
 }
 
 export function limits({ above, below }) {

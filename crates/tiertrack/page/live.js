@@ -90,7 +90,7 @@ export async function identify() {
   const used = token.get();
   if (store.caller?.token === used) return;
   store.caller = { ...(await get("whoami", null, AbortSignal.timeout(ABANDON_MS))), token: used };
-  setOwner(store.caller.name);
+  setOwner(store.caller.name, token.mark());
 }
 
 async function follow() {

@@ -10,6 +10,12 @@ export function takeToken() {
   history.replaceState(history.state, "", "#/");
 }
 
+/** An address may name a customer's sensors. So one that was visited with another token, as Back leads to, is not shown with this. */
+export function claimAddress() {
+  const [owner, own] = [history.state?.owner, token.mark()];
+  if (history.state !== null && owner !== own) history.replaceState({ owner: own }, "", owner === undefined ? location.href : "#/");
+}
+
 export function route(hash = location.hash) {
   const [path, search] = hash.slice("#/".length).split("?");
   return { ...Object.fromEntries(new URLSearchParams(search)), view: path || "excursions" };
@@ -42,5 +48,5 @@ function subject(address) {
 /** A new subject opens at the top. An address that was visited before is marked, and left for the browser to put back. */
 export function scrollForNew({ oldURL, newURL }) {
   if (history.state === null && subject(oldURL) !== subject(newURL)) scrollTo(0, 0);
-  history.replaceState("visited", "");
+  history.replaceState(history.state ?? {}, "");
 }

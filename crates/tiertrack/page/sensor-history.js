@@ -11,6 +11,8 @@ const POINTS = 240;
 const [QUICKEST_MS, SLOWEST_MS] = [5000, 60_000];
 /** Late readings may land anywhere in the span, so all of it is asked for again after this many requests. */
 const WHOLE_EVERY = 30;
+/** The newest step of a long span is asked for in this many parts, or a unit that has just recovered would still look warm. */
+const [PARTS, LONG_STEP_MS] = [60, 60_000];
 
 export class SensorHistory {
   /** @type {Reply | undefined} */
@@ -20,6 +22,8 @@ export class SensorHistory {
   /** The root's time at the last request that the depot answered. @type {number | undefined} */
   asOf;
   #tailsLeft = 0;
+  /** The newest step, in parts. @type {Point[]} */
+  #parts = [];
 
   /**
    * @param {number} span In milliseconds.
@@ -31,6 +35,13 @@ export class SensorHistory {
     this.step = span / POINTS;
     /** How long to wait between requests. */
     this.period = Math.min(Math.max(QUICKEST_MS, span / 360), SLOWEST_MS);
+  }
+
+  /** @returns {(Point & {step: number})[]} */
+  get points() {
+    const steps = (this.data?.points ?? []).map((it) => ({ ...it, step: this.step }));
+    if (this.#parts.length === 0) return steps;
+    return [...steps.slice(0, -1), ...this.#parts.map((it) => ({ ...it, step: this.step / PARTS }))];
   }
 
   /** A span that is past needs asking for only until it has come. */
@@ -66,6 +77,10 @@ export class SensorHistory {
       }
       const kept = this.data?.points.filter(({ time }) => start <= time && time < from) ?? [];
       const incomplete = reply.incomplete || (from > start && this.data?.incomplete);
+      const last = reply.points.at(-1);
+      const hasParts = last && last.min < last.max && this.until === null && this.step > LONG_STEP_MS;
+      const parts = hasParts ? await ask({ from: last.time, to: last.time + this.step - 1, points: PARTS }) : null;
+      this.#parts = parts?.unreachable.length === 0 ? parts.points : [];
       this.data = { ...reply, points: [...kept, ...reply.points], incomplete };
       if (reply.unreachable.length > 0) return;
       this.asOf = now;

@@ -64,10 +64,9 @@ impl Listing {
         self.shown.as_ref().is_none_or(|shown| shown.contains(&sensor))
     }
 
-    /// Whether it shows the sensor of this name under all the labels that it has had.
-    pub fn shows_all_of(&self, name: &str) -> bool {
-        let all = self.numbering.all_of_name(name);
-        !all.is_empty() && all.iter().all(|&sensor| self.shows(sensor))
+    /// Whether it shows the sensor of this name under its last labels.
+    pub fn shows_named(&self, name: &str) -> bool {
+        self.numbering.all_of_name(name).last().is_some_and(|&sensor| self.shows(sensor))
     }
 
     /// Whether nothing has changed since `other` was taken.

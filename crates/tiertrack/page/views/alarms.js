@@ -61,15 +61,15 @@ export function Alarms() {
         <td><a href=${address}>${name}</a></td>
         <td><${Kind} alarm=${alarm} /></td>
         <td class="dim wide">${alarm.reason}</td>
-        <td>${moment(alarm.raised_at)}</td>
-        <td class="num">${duration(alarm.cleared_at - alarm.raised_at)}</td>
+        <td data-heading="raised">${moment(alarm.raised_at)}</td>
+        <td class="num" data-heading="lasted">${duration(alarm.cleared_at - alarm.raised_at)}</td>
       </tr>
     `;
   };
   return html`
     <div class="split reversed tall">
       <${Card} title="Active"><${AlarmList} /><//>
-      <${Card} title="Lately cleared">
+      <${Card} title="Lately cleared" class="cleared">
         <${Table} headings=${["Subject", "Was", "Raised because", "Raised (UTC)", ">Lasted"]}>${cleared.map(line)}<//>
         ${cleared.length === 0 && html`<p class="empty">None.</p>`}
       <//>

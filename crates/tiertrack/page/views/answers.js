@@ -76,9 +76,13 @@ function Answer({ answer, text, at }) {
   const chosen = hasWindows && /^\d{1,14}$/.test(at.window) ? Number(at.window) : null;
   // The stream has only the newest three. One that was chosen stays on show when it leaves them.
   const isPast = chosen !== null && !starts.includes(chosen);
-  const wanted = { query: answer.name, from: chosen, to: chosen, sources: false };
-  const past = useFetch(isPast ? "answers" : null, wanted, Math.floor(store.time / REFETCH_MS));
-  const all = sorted(isPast ? (past.data?.answers[0].rows ?? []) : answer.rows(chosen ?? starts[0]), at.order);
+  // Days and months differ in length, so the root says which windows lie on either side.
+  const [edge, reach] = [isPast ? chosen : starts.at(-1), Math.round(1.5 * (starts[0] - (starts[1] ?? starts[0])))];
+  const wanted = { query: answer.name, from: edge - reach, to: isPast ? edge + reach : edge - 1, sources: false };
+  const hasEarlier = hasWindows && reach > 0 && answer.since < edge;
+  const past = useFetch(isPast || hasEarlier ? "answers" : null, wanted, isPast && Math.floor(store.time / REFETCH_MS));
+  const around = past.data?.answers[0].rows ?? [];
+  const all = sorted(isPast ? around.filter(({ window }) => window === chosen) : answer.rows(chosen ?? starts[0]), at.order);
   const isFound = matcher(at.filter ?? "");
   const rows = all.filter(({ group }) => isFound(group));
   const row = at.group ? all.find(({ group }) => groupKey(group) === at.group) : all[0];
@@ -93,7 +97,13 @@ function Answer({ answer, text, at }) {
     <a href=${amended(parts)} aria-current=${isChosen ? "true" : null}>${label}</a>
   `;
   const windowTab = (window) => tab({ window }, window === chosen, moment(window).slice(5));
-  const windows = [tab({ window: null }, chosen === null, "newest"), [...starts, ...(isPast ? [chosen] : [])].map(windowTab)];
+  const beside = (isIt) => around.find(({ window }) => isIt(window) && !starts.includes(window))?.window;
+  const [newer, older] = [beside((window) => window > edge), beside((window) => window < edge)];
+  const windows = [
+    tab({ window: null }, chosen === null, "newest"),
+    [...starts, newer, isPast ? chosen : undefined].filter((window) => window !== undefined).map(windowTab),
+    older !== undefined && tab({ window: older }, false, "older"),
+  ];
   const controls = html`
     <div class="controls">
       ${hasWindows && html`<nav class="tabs windows">${windows}</nav>`}
@@ -103,21 +113,14 @@ function Answer({ answer, text, at }) {
       <${SearchBox} name="filter" placeholder="Filter groups" />
     </div>
   `;
-  const earlier = html`
-    <p class="note">
-      These are the newest windows, and it began on ${moment(answer.since)} UTC.${" "}
-      <code>GET /api/v1/answers</code> gives those that are kept, with <code>from</code> and <code>to</code>.
-    </p>
-  `;
   const doubtful = all.filter((row) => !isCurrent(row)).length;
   return html`
     ${top}
     <${Card} class="rows" aside=${controls}
       title="${plural(all.length, "row")}${doubtful ? `, ${doubtful} ${all[0].partialSince ? "partial" : "not current"}` : ""}">
       ${rows.length > 0 && html`<${RowTable} answer=${answer} rows=${rows} chosen=${row} />`}
-      ${hasWindows && answer.since < starts.at(-1) && earlier}
       <${Trouble} fetched=${past} />
-      ${past.data && all.length === 0 && html`<p class="empty">The root has no such window of this answer.</p>`}
+      ${isPast && past.data && all.length === 0 && html`<p class="empty">The root has no such window of this answer.</p>`}
       ${answer.since > store.time && html`<p class="empty">Its first window starts at ${moment(answer.since)} UTC.</p>`}
     <//>
   `;

@@ -1,7 +1,7 @@
 // What only a depot's page has: whether the control room is hearing it, and each unit's reading.
 
 import { depot } from "../depot.js";
-import { duration, labelled, moment, plural, withUnit } from "../format.js";
+import { duration, moment, plural, tellingLabels, withUnit } from "../format.js";
 import { href } from "../route.js";
 import { store } from "../store.js";
 import { html } from "../vendor/htm-preact.js";
@@ -38,8 +38,7 @@ export function Readings() {
   const isPast = ({ sensor, rules }) => isPastLimit(depot.readings.get(sensor)?.value, rules);
   /** What needs a look comes first. @param {Sensor} it */
   const rank = (it) => (isPast(it) ? 0 : depot.silent.has(it.sensor) ? 1 : 2);
-  // A label that they all have alike, such as the region, tells none from another.
-  const telling = Object.keys(sensors[0]?.labels ?? {}).filter((name) => sensors.some((it) => it.labels[name] !== sensors[0].labels[name]));
+  const telling = tellingLabels(sensors);
   /** @param {Sensor} it */
   const tile = (it) => {
     const { sensor, labels, rules } = it;
@@ -48,7 +47,7 @@ export function Readings() {
     return html`
       <a key=${sensor} href=${href({ view: "sensors", sensor })} class=${isPast(it) ? "past" : ""}>
         <b>${sensor}</b>
-        <span class="dim">${labelled(Object.fromEntries(telling.map((name) => [name, labels[name]]))).join(" · ")}</span>
+        <span class="dim">${telling(labels)}</span>
         <span class="figure">${reading && withUnit(reading.value, unitOf(rules))}</span>
         <span>
           ${isPast(it) && html`<${Badge} tone="bad">past limit<//>`}

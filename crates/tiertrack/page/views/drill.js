@@ -3,7 +3,7 @@
 
 import { get } from "../api.js";
 import { Chart } from "../chart.js";
-import { clock, duration, labelled, moment, number, plural, withUnit } from "../format.js";
+import { clock, duration, labelled, moment, number, plural, tellingLabels, withUnit } from "../format.js";
 import { link } from "../live.js";
 import { amended, href, route } from "../route.js";
 import { SensorHistory } from "../sensor-history.js";
@@ -67,13 +67,14 @@ export function Latest({ depot }) {
   const [asked, ask] = useState({});
   const [fetched, known] = [useFetch("latest", { depot }, asked), useFetch("sensors", { depot }).data];
   const lasts = new Map(fetched.data?.units.map((unit) => [unit.sensor, unit]));
+  const telling = tellingLabels(known?.sensors ?? []);
   const line = ({ sensor, labels, rules }) => {
     const { value, time } = lasts.get(sensor) ?? {};
     const isPast = isPastLimit(value, rules);
     return html`
       <tr key=${sensor}>
         <td><a href=${href({ view: "sensors", sensor })}>${sensor}</a></td>
-        <td class="dim" title=${labelled(labels).join(" · ")}>${labelled(labels)[0]}</td>
+        <td class="dim labels" title=${labelled(labels).join(" · ")}>${telling(labels)}</td>
         <td class="num">${withUnit(value, unitOf(rules))} ${isPast && html`<${Badge} tone="bad">past limit<//>`}</td>
         <td class="num dim">${time && clock(time)}</td>
       </tr>
@@ -125,13 +126,13 @@ function useHistory(sensor, span, until) {
 
 /** The newest readings that the chart has, and how far it can be trusted to have the newest. */
 function Freshness({ sensor, history, unit }) {
-  const { data, asOf, step, isFinal } = history;
-  const [newest, source] = [data.points.at(-1), sourceOf(data.depot)];
+  const { data, asOf, isFinal } = history;
+  const [newest, source] = [history.points.at(-1), sourceOf(data.depot)];
   const values = newest && `${newest.min < newest.max ? `${number(newest.min)} to ` : ""}${withUnit(newest.max, unit)}`;
   if (isFinal) return html`<p class="facts freshness"><span>It ends at <b>${moment(history.until)} UTC</b></span></p>`;
   return html`
     <p class="facts freshness">
-      ${newest && html`<span>last read <b>${values}</b> in the ${duration(step)} from ${moment(newest.time)} UTC</span>`}
+      ${newest && html`<span>last read <b>${values}</b> in the ${duration(newest.step)} from ${moment(newest.time)} UTC</span>`}
       <span>
         ${asOf !== undefined && `as of ${duration(store.time - asOf)} ago `}
         ${history.isBehind(store.time) && html`<${Badge} tone="warn">not current<//>`}
@@ -150,7 +151,7 @@ export function History({ sensor, excursion, limits, unit = null, children }) {
   const choice = (other) => html`
     <a href=${amended({ span: other })} aria-current=${other === span ? "true" : null}>${other}</a>
   `;
-  const read = withGaps(data?.points ?? [], history.step, until ?? history.asOf ?? store.time, excursion?.below == null);
+  const read = withGaps(history.points, history.step, until ?? history.asOf ?? store.time, excursion?.below == null);
   // The axis runs to the present, so that a time with no readings shows as one.
   const end = until ?? store.time;
   const points = [...read, ...(read.at(-1)?.time < end ? [{ time: end, value: null }] : [])];
@@ -171,10 +172,10 @@ export function History({ sensor, excursion, limits, unit = null, children }) {
  * Each step is a level stretch from its least reading to its greatest. The line follows the worse of the two, since their middle
  * could hide an excursion, and it does not bridge a silence that is unusual for the sensor.
  */
-function withGaps(points, step, asOf, isHighWorse) {
+function withGaps(points, longestStep, asOf, isHighWorse) {
   const pauses = points.slice(1).map(({ time }, at) => time - points[at].time);
-  const usual = Math.max(step, pauses.toSorted((a, b) => a - b)[Math.floor(pauses.length / 2)] ?? 0);
-  return points.flatMap(({ time, min, max }, at) => {
+  const usual = Math.max(longestStep, pauses.toSorted((a, b) => a - b)[Math.floor(pauses.length / 2)] ?? 0);
+  return points.flatMap(({ time, min, max, step }, at) => {
     const level = { low: min, high: max, value: isHighWorse ? max : min, isCurrent: true };
     const end = Math.max(time + 1, Math.min(time + step - 1, asOf));
     const gap = pauses[at] <= 3 * usual ? [] : [{ time: end + 1, value: null }];

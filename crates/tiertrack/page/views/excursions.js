@@ -28,6 +28,11 @@ const TITLES = {
 /** @param {{acknowledged: import("./notes.js").Note | null, needs_new_note?: boolean}} it */
 const noteThatCounts = (it) => (it.needs_new_note ? null : it.acknowledged);
 
+/** A depot cannot tell which of them the control room has acknowledged, so it leaves them to that for as long as it is heard. */
+export function toAcknowledge() {
+  return store.counts === null || depot.uplink?.is_heard ? 0 : store.counts.open_unacknowledged + store.counts.ended_unacknowledged;
+}
+
 /** The history, narrowed. */
 const listHref = (filter) => href({ view: "excursions", history: "yes", ...filter });
 
@@ -62,7 +67,7 @@ function Reporting() {
 
 function Headline({ rule: chosen }) {
   const { open, open_explained, open_unacknowledged, ended_unacknowledged, open_by_rule } = store.counts;
-  const waiting = open_unacknowledged + ended_unacknowledged;
+  const [waiting, unnoted] = [toAcknowledge(), open_unacknowledged + ended_unacknowledged];
   const inHand = open - open_explained - open_unacknowledged;
   const chip = ([rule, count]) => html`
     <a class="button" href=${amended({ rule: rule === chosen ? null : rule, after: null })}
@@ -77,6 +82,7 @@ function Headline({ rule: chosen }) {
       ${inHand > 0 && html`<a href=${listHref(SORTS.answered)}><${Badge} tone="warn">${number(inHand)} in hand, still out of range<//></a>`}
       ${open_explained > 0 && html`<a href=${listHref(SORTS.explained)}><${Badge} tone="open">${number(open_explained)} explained<//></a>`}
       <${isDepot ? Uplink : Reporting} />
+      ${unnoted > waiting && html`<p class="dim">${number(unnoted)} with no note made here. The control room's notes are not shown at a depot.</p>`}
       ${!link.hasExcursions() && html`<p class="problem">This list is not current.</p>`}
     </div>
     <div class="controls">${Object.entries({ ...(chosen && { [chosen]: 0 }), ...open_by_rule }).map(chip)}</div>
@@ -147,6 +153,9 @@ function Explanation({ it: { explained, explained_until, end } }) {
   return html`<${Badge} tone="open" title=${title}>explained${end === null && ` until ${clock(explained_until)}`}<//>`;
 }
 
+/** Without its date, if that is the start's. */
+const until = ({ start, end }) => (moment(end).startsWith(moment(start).slice(0, 10)) ? clock(end) : moment(end));
+
 function Line({ it, isChosen }) {
   const isAnswering = noteDrafts.get(it.id) !== null;
   const answer = () => beginNote(it.id, [it.id], `${it.sensor} at ${it.depot}`, it.acknowledgements);
@@ -154,7 +163,7 @@ function Line({ it, isChosen }) {
   const isBlind = it.end === null && (depot.silent.has(it.sensor) || sourceOf(it.depot)?.stale || it.sensor in (sourceOf(it.depot)?.silent ?? {}));
   const acknowledged = noteThatCounts(it);
   return html`
-    <div class="excursion ${it.end === null ? "open" : ""} ${acknowledged || it.explained ? "answered" : ""}" aria-selected=${isChosen}>
+    <div class="excursion ${it.end === null ? "open" : ""} ${acknowledged || it.explained ? "answered" : ""}" aria-selected=${isChosen} data-excursion=${it.id}>
       <a href=${href({ view: "sensors", sensor: it.sensor, excursion: it.id })}>
         <b>${it.sensor} <small>at</small> ${it.depot}</b>
         <span class="dim">${[it.rule, ...labelled(it.labels)].join(" · ")}</span>
@@ -169,7 +178,7 @@ function Line({ it, isChosen }) {
           ${it.cut && html`<${Badge} tone="warn" title="A lost disk, or a change of rule or fleet, ended it">cut<//>`}
           ${it.end !== null && it.listed_at - it.end > LATE_MS && html`<${Badge} tone="open">learned of late<//>`}
         </b>
-        <span class="dim">${it.end === null ? "since" : "from"} ${moment(it.start)} UTC</span>
+        <span class="dim">${it.end === null ? "since" : "from"} ${moment(it.start)}${it.end !== null && ` to ${until(it)}`} UTC${it.end === null && " · its values may be 30 s behind"}</span>
       </a>
       <div class="owner">
         ${acknowledged ? html`<b>${author(acknowledged)}</b>` : !store.mayAcknowledge && !it.explained && html`<span class="dim">${isDepot ? "no note here" : "nobody yet"}</span>`}

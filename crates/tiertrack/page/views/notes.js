@@ -24,6 +24,11 @@ export const noteDrafts = new Drafts("note");
 /** The keys of those that are on their way. @type {Set<string>} */
 const sending = new Set();
 
+/** As the roots have it. */
+const LONGEST_NOTE = 1000;
+/** The form that was last used, until the keyboard has been given somewhere else to be. @type {{key: string, id: string} | null} */
+let used = null;
+
 /** @typedef {{by: string, at: number, note: string}} Note */
 
 /** One that may be another customer's has no name. @param {Note} note */
@@ -71,6 +76,21 @@ async function send(key, draft) {
   if (noteDrafts.get(key)?.note === draft.note) noteDrafts.set(key, left);
 }
 
+/** Call after each redraw. A form takes the focus with it as it goes, and its row may have moved to another list. */
+export function returnFocus() {
+  if (used === null || noteDrafts.get(used.key) !== null) return;
+  const places = [`[data-excursion="${CSS.escape(used.id)}"] button`, ".excursion a", "main a"];
+  const place = places.map((selector) => document.querySelector(selector)).find((it) => it !== null);
+  if (document.activeElement === document.body && place instanceof HTMLElement) place.focus({ preventScroll: true });
+  used = null;
+}
+
+/** @param {string} note */
+function flawOf(note) {
+  if (note.trim() === "") return "write what was found, and what was done";
+  return [...note].length > LONGEST_NOTE ? `it has ${[...note].length} characters, and there is room for ${LONGEST_NOTE}` : null;
+}
+
 /** One sentence for each note that was saved and has not arrived. */
 export function unsentNotes() {
   const stuck = noteDrafts.entries().filter(([, it]) => it.isQueued && (it.problem || !link.isLive()));
@@ -96,17 +116,24 @@ export function NoteForm({ of }) {
   /** @param {Event} event */
   const submit = (event) => {
     event.preventDefault();
+    const flaw = flawOf(note);
+    if (flaw !== null) return noteDrafts.set(of, { ...draft, problem: flaw });
+    used = { key: of, id: ids[0] };
     // The same words would be taken for the earlier note, sent again.
     const words = said?.includes(note) ? `${note} (again at ${clock(store.time)} UTC)` : note;
     noteDrafts.set(of, { ids, subject, said, note: words, isQueued: true, seenAt: listedAsOf() });
     sendNotes();
+  };
+  const cancel = () => {
+    used = { key: of, id: ids[0] };
+    noteDrafts.set(of, null);
   };
   return html`
     <form class="controls answer" onSubmit=${submit}>
       <input name="note" required placeholder="What was found, and what was done?" aria-label="Note" autocomplete="off"
         ref=${input} value=${note} onInput=${type} />
       <button class="primary" disabled=${isQueued}>${isQueued ? "Saving…" : "Save"}${ids.length > 1 && ` for ${ids.length}`}</button>
-      <button type="button" onClick=${() => noteDrafts.set(of, null)}>Cancel</button>
+      <button type="button" onClick=${cancel}>Cancel</button>
       ${problem && !isQueued && html`<p class="problem" role="alert">Not saved: ${problem}.</p>`}
     </form>
   `;

@@ -10,8 +10,8 @@ import { More, RowState, Table, Value, useFetch } from "./parts.js";
 
 const MOST_ROWS_LISTED = 200;
 const DAY_MS = 86_400_000;
-/** A windowed query's chart goes back a day, or less if that would fetch more rows than this. */
-const MOST_PAST_ROWS = 10_000;
+/** A windowed query's chart goes back a day or this many windows, or less if that would fetch more rows than this. */
+const [PAST_WINDOWS, MOST_PAST_ROWS] = [31, 10_000];
 const REFETCH_MS = 30_000;
 const MOST_ORDERS_KEPT = 16;
 
@@ -47,7 +47,7 @@ export function RowChart({ answer, row, height, isRecent }) {
   const trend = useFetch(isTumbling || isRecent ? null : "trend", wanted, Math.floor(store.time / REFETCH_MS)).data;
   const draw = (points) => html`<${Chart} ...${shown} points=${points} />`;
   // A late reading amends a window, and not the root's record of what that showed at the time.
-  if (isTumbling) return html`<${Windows} answer=${answer} group=${key} draw=${draw} />`;
+  if (isTumbling) return html`<${Windows} answer=${answer} group=${key} chosen=${row.window} draw=${draw} />`;
   const recent = answer.trace(key).points(store.time);
   const first = recent.find(({ value }) => value !== null)?.time ?? store.time;
   const earlier = trendPoints(trend ?? [], first);
@@ -55,14 +55,18 @@ export function RowChart({ answer, row, height, isRecent }) {
 }
 
 /** Past windows come from the root on request, and the newest from the stream. */
-function Windows({ answer, group, draw }) {
+function Windows({ answer, group, chosen, draw }) {
   const [newest, previous = newest] = answer.starts();
-  const reach = Math.min(DAY_MS, Math.ceil(MOST_PAST_ROWS / answer.rows().length) * (newest - previous));
-  const wanted = { query: answer.name, from: newest - reach, sources: false };
+  const length = newest - previous;
+  const reach = Math.min(Math.max(DAY_MS, PAST_WINDOWS * length), Math.ceil(MOST_PAST_ROWS / answer.rows().length) * length);
+  // It goes back with a window that is chosen from before that.
+  const isFar = chosen < Math.min(newest - reach, answer.starts().at(-1));
+  const period = isFar ? { from: chosen - Math.round(reach / 2), to: chosen + Math.round(reach / 2) } : { from: newest - reach };
+  const wanted = { query: answer.name, ...period, sources: false };
   const past = useFetch("answers", wanted, Math.floor(store.time / REFETCH_MS)).data?.answers[0];
   const rows = [
     ...(past?.id === answer.id ? past.rows : []),
-    ...answer.starts().flatMap((start) => answer.rows(start)),
+    ...(isFar ? [] : answer.starts()).flatMap((start) => answer.rows(start)),
   ];
   const byWindow = new Map(rows.filter((row) => groupKey(row.group) === group).map((row) => [row.window, row]));
   const all = [...byWindow.keys()].sort((a, b) => a - b);

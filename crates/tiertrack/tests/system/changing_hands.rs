@@ -166,7 +166,7 @@ fn hand_round(seed: u64) {
         served.extend(look_around(&mut warehouse, &["r1", "d1"]));
     }
     #[rustfmt::skip]
-    let routes = ["d1 excursions", "d1 latest", "export", "r1 answers", "r1 excursions", "r1 history", "r1 latest", "r1 stream", "r1 units"];
+    let routes = ["d1 excursions", "d1 history", "d1 latest", "export", "r1 answers", "r1 excursions", "r1 history", "r1 latest", "r1 stream", "r1 units"];
     until("each route has shown some customer its own", || {
         served.extend(look_around(&mut warehouse, &["r1", "d1"]));
         routes.iter().all(|&it| served.contains(it))

@@ -1,5 +1,6 @@
 //! The control-room page in a real browser, against a real network.
 
+mod as_used;
 mod drafts;
 mod finding;
 mod large;

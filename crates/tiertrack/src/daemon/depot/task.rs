@@ -439,11 +439,12 @@ impl Handle {
     /// See [`Depot::read_history`]. It is `None` if there is no such sensor.
     pub async fn history(
         &self,
-        sensor: String,
+        (sensor, only): (String, tiertrack_protocol::Selector),
         period: (Time, Time),
         points: u16,
     ) -> Result<Option<(Vec<Sample>, bool)>, IntakeError> {
-        let Some(mut read) = self.call(move |task| task.depot.begin_history(&sensor, period, points)).await else {
+        let Some(mut read) = self.call(move |task| task.depot.begin_history((&sensor, only), period, points)).await
+        else {
             return Ok(None);
         };
         loop {

@@ -101,10 +101,11 @@ pub async fn history(
         return Err(ApiError::bad_request(format!("ask for up to 31 days, in 1 to {MOST_SAMPLES} points")));
     }
     let missing = ApiError::not_found(format!("there is no sensor named {:.60} at this depot", stretch.sensor));
-    if !listing.shows_all_of(&stretch.sensor) {
+    if !listing.shows_named(&stretch.sensor) {
         return Err(missing);
     }
-    let (samples, incomplete) = api.task.history(stretch.sensor, (from, to), points).await?.ok_or(missing)?;
+    let (samples, incomplete) =
+        api.task.history((stretch.sensor, visitor.token.only.clone()), (from, to), points).await?.ok_or(missing)?;
     let point = |it: Sample| Point { time: it.time, min: units(it.least), max: units(it.greatest) };
     let (depot, points) = (listing.depot.to_string(), samples.into_iter().map(point).collect());
     Ok(Json(History { depot, points, unreachable: Vec::new(), incomplete }))
