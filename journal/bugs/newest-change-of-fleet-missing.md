@@ -10,7 +10,11 @@
 
 Readers remark on it, and do not fail. A change may be gone from every disk, and its period could then never be read again.
 
-**Tried and failed.** `archive verify` made the same comparison, and failed on it. But hubs store pieces without waiting for their change of fleet, so a sound archive would fail between the two writes. That was taken out, and [it still passes](../../docs/known-issues/wrong/verify-misses-the-newest-change-of-fleet.md).
+**Tried and failed.** `archive verify` made the same comparison, and failed on it. But hubs store pieces without waiting for their change of fleet, so a sound archive would fail between the two writes. That was taken out.
+
+**In 0.6** a hub waits for the change before it stores a piece under it, and `verify` compares again. The hub listed `fleet/` after each piece already, so that listing only moved. It waits 30 s at most, and
+not again until the archive lacks nothing, since a change that is gone from every disk must keep no readings out. `verify` then fails, and is right to. Having each hub store the change itself would need no wait,
+but each would have to compile the whole fleet.
 
 **Cost.** A listing or two and one index for each depot that a scan spares. A report reads the indexes of the period's unmerged objects twice.
 

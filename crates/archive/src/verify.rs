@@ -18,7 +18,7 @@ use crate::omissions::Marks;
 use crate::section::Coverage;
 use crate::signers::{self, Signers};
 use crate::store::unless_gone;
-use crate::{Archive, Error, Result, compute};
+use crate::{Archive, Error, LoggedVersions, Result, compute};
 
 /// Objects that are being fetched or decoded at once.
 const OBJECTS_AHEAD: usize = 16;
@@ -32,6 +32,7 @@ pub struct InquiryResult {
     pub depots: BTreeMap<String, Coverage>,
     pub problems: Vec<Problem>,
     marks: BTreeMap<String, Marks>,
+    versions: LoggedVersions,
 }
 
 #[derive(Debug)]
@@ -50,6 +51,8 @@ pub enum Problem {
     Unsigned { name: String, depot: String },
     /// The last records that the depot logged by this time have been taken out, though objects account for it.
     Omitted { depot: String, by: i64 },
+    /// What the depot logged within these times is under a change of fleet that no object has.
+    Unlabelled { depot: String, after: i64, to: i64 },
 }
 
 impl Archive {
@@ -85,6 +88,11 @@ impl Archive {
         }
 
         findings.problems.extend(self.fleet_history(|_| false).await.err().map(Problem::Unreadable));
+        // A change of fleet is stored before any readings under it, so it is looked for after them.
+        for (depot, times) in self.stored_versions().await?.lack(&findings.versions) {
+            let problem = |(after, to)| Problem::Unlabelled { depot: depot.to_string(), after, to };
+            findings.problems.extend(times.span().map(problem));
+        }
         let aside = self.list(ASIDE).await?;
         findings.problems.extend(aside.iter().map(|meta| Problem::SetAside(meta.location.to_string())));
         let markers: BTreeSet<Path> = self.list(SENSORS).await?.into_iter().map(|meta| meta.location).collect();
@@ -167,6 +175,7 @@ fn tally(object: &Object, level: &str, findings: &mut InquiryResult, needed: &mu
     for section in &object.sections {
         findings.depots.entry(section.depot.clone()).or_default().add(&section.coverage);
         findings.marks.entry(section.depot.clone()).or_default().add(section);
+        findings.versions.add_section(section, &(0..i64::MAX));
         findings.readings += section.blocks.iter().map(|block| block.readings).sum::<u64>();
         needed.extend(section.sensors().filter(|_| level != INCOMING).map(|it| marker(it, &section.depot)));
     }

@@ -258,7 +258,8 @@ impl Catalog {
         let label_named = |name: &String| {
             let own = (0..self.schema.sensor_labels.len()).map(Label::OfSensor);
             let all = own.chain((0..self.schema.depot_labels.len()).map(Label::OfDepot));
-            all.chain([Label::Sensor, Label::Depot]).find(|&it| !name.is_empty() && self.schema.name(it) == name)
+            all.chain([Label::Sensor, Label::Depot])
+                .find(|&it| !name.is_empty() && self.schema.name(it).eq_ignore_ascii_case(name))
         };
         let wanted: Option<Vec<_>> = labels.iter().map(|(name, text)| Some((label_named(name)?, text))).collect();
         move |depot, sensor| {

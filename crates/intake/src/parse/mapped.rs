@@ -49,6 +49,11 @@ fn dating(reading: &Extracted) -> Dating {
 }
 
 impl Batch {
+    /// Whether the mapping found no value in the message, so that it may be read in another way.
+    pub fn has_found_nothing(&self) -> bool {
+        self.iter().all(|item| matches!(item, Err(Flaw::Mapped(bad)) if bad.is_of_shape()))
+    }
+
     /// Its own readings, in the form in which they can be kept.
     pub fn as_strangers(&self) -> impl Iterator<Item = Stranger> {
         self.items.iter().flatten().map(|item| {

@@ -27,7 +27,7 @@ impl Published<'_> {
                 let mut batch = mapped((mapping, &captures), self.payload, now, vocabulary, is_meant)?;
                 batch.strangers.retain(|it| !(self.is_retained && it.is_undated()));
                 // A `*` takes `time` and `value` for fields that are not used.
-                if batch.iter().len() == 0 && !batch.extras.is_empty() {
+                if batch.has_found_nothing() && !batch.extras.is_empty() {
                     let own = self.own_json().unwrap_or_default();
                     if own.iter().flatten().any(|reading| vocabulary.is_or_was_sensor(reading.sensor)) {
                         return Ok(own);

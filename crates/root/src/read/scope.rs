@@ -85,7 +85,9 @@ pub(crate) fn share_of(catalog: &Catalog, only: Selector, name: Option<&str>) ->
 
 /// A ranking is left out, since a row's being in it tells of the others.
 fn own_rows(only: &Selector, query: &Query) -> Option<Vec<usize>> {
-    let column = |name| query.columns.iter().position(|it| it == name).filter(|_| query.ranking.is_none());
+    let column = |name: &str| {
+        query.columns.iter().position(|it| it.eq_ignore_ascii_case(name)).filter(|_| query.ranking.is_none())
+    };
     let wanted = only.0.iter().map(|(name, text)| Some((column(name)?, text))).collect::<Option<Vec<_>>>()?;
     let is_own = |&row: &usize| wanted.iter().all(|&(column, text)| query.groups[row][column] == *text);
     Some(Vec::from_iter((0..query.groups.len()).filter(is_own))).filter(|rows| !rows.is_empty())

@@ -48,7 +48,8 @@ impl Timeline {
     }
 
     pub(super) fn absences_of(&self, column: &str) -> impl Iterator<Item = Range<Time>> {
-        self.absences.get(column).into_iter().flatten().map(|&(from, to)| from..to).filter(|it| !it.is_empty())
+        let named = self.absences.iter().filter(move |it| it.0.eq_ignore_ascii_case(column));
+        named.flat_map(|it| it.1).map(|&(from, to)| from..to).filter(|it| !it.is_empty())
     }
 
     /// Only a depot's first call has any effect.

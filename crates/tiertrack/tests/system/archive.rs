@@ -1,7 +1,7 @@
 //! Readings reach the archive through real depots and hubs, and outlast both.
 
 use std::fs;
-use std::process::Output;
+use std::process::{Command, Output};
 
 use serde_json::{Value, json};
 use tiertrack::utc::rfc3339;
@@ -294,4 +294,33 @@ fn a_record_has_each_reading_once_across_a_relabel_a_move_and_a_bring_back() {
     ["d1", "d3"].into_iter().for_each(|depot| drop(await_past(&network, depot, "archived_to", time)));
     succeeded(with_archive(&network, &["archive", "verify"]));
     assert_eq!(succeeded(with_archive(&network, &["record", "t1"])), expected);
+}
+
+#[test]
+fn a_report_and_a_record_name_an_upload_that_is_not_archived_yet() {
+    let network = Network::start_with(write_fleet, &QUICK);
+    await_past(&network, "d1", "archived_to", network.log("d1", "t1", 4.0));
+    // The archive as it stays until a hub stores the upload.
+    let copy = network.path("copy");
+    until("the archive is copied", || {
+        fs::remove_dir_all(&copy).ok();
+        Command::new("cp").arg("-r").args([&network.path("network/archive"), &copy]).status().unwrap().success()
+    });
+    let url = format!("file://{}", copy.display());
+    let start = now() - 2 * DAY;
+    await_past(&network, "d1", "covered_to", log_noise(&network, "t1", start, 60_000, 1440).0);
+    let run = |command: &[&str], from: i64| {
+        let period = ["--from".into(), from.to_string(), "--to".into(), (from + DAY - 1).to_string()];
+        let output =
+            network.cli("r1", &[command, &["--archive", &url], &period.each_ref().map(String::as_str)].concat());
+        (String::from_utf8_lossy(&output.stderr).contains("are not archived yet"), succeeded(output))
+    };
+    let (has_remark, report) = run(&["report", "--sensor", "t1"], start);
+    assert!(
+        has_remark && report.contains("which are not archived yet") && !report.contains("logged nothing"),
+        "{report}"
+    );
+    assert!(run(&["record", "t1"], start).0);
+    let (has_remark, report) = run(&["report", "--sensor", "t1"], start - DAY);
+    assert!(!has_remark && report.contains("logged nothing") && !report.contains("behind"), "{report}");
 }

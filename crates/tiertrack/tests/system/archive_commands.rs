@@ -53,7 +53,13 @@ fn check_record(run: impl Fn(&[&str]) -> Output) {
     assert!(String::from_utf8_lossy(&whole.stderr).contains("from 2026-12-01T10:00:00.001Z to 2026-12-01T11:59"));
     assert_eq!(succeeded(whole).lines().count(), 1 + 289 - 11 - 23);
     assert_eq!(succeeded(run(&["record", "t2"])), "time,value\n");
-    assert!(succeeded(run(&["archive", "verify"])).contains("Checked 3 objects"));
+    // No fleet was stored, and nothing else is amiss.
+    let verdict = String::from_utf8(run(&["archive", "verify"]).stdout).unwrap();
+    let starts = ["Missing: the change of fleet under which d1", "Never archived: d1", "Checked 3 objects"];
+    assert!(
+        verdict.lines().count() == 3 && verdict.lines().zip(starts).all(|(line, start)| line.starts_with(start)),
+        "{verdict}"
+    );
 }
 
 #[test]

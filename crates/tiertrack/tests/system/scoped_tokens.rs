@@ -212,10 +212,10 @@ fn a_sensor_that_changes_hands_takes_none_of_its_past_along() {
     network.await_source("zeta-depot", "it is covered", |it| it["covered_to"].as_i64() >= Some(at));
     let points = acme.get("/api/v1/history?sensor=zeta-far&points=1").unwrap()["points"].take();
     assert_eq!((&points[0]["min"], &points[0]["max"]), (&json!(4.5), &json!(4.5)));
-    assert_eq!(
-        refusal(Client::new(&network.node("zeta-depot").http, &token).get("/api/v1/history?sensor=zeta-far")),
-        404
-    );
+    let at_depot =
+        Client::new(&network.node("zeta-depot").http, &token).get("/api/v1/history?sensor=zeta-far&points=1");
+    let points = at_depot.unwrap()["points"].take();
+    assert_eq!((&points[0]["min"], &points[0]["max"]), (&json!(4.5), &json!(4.5)));
     for path in ["history?sensor=own", "latest?depot=d1"] {
         assert_eq!(refusal(acme.get(&format!("/api/v1/{path}"))), 404);
     }
@@ -246,4 +246,38 @@ fn a_customer_is_given_no_count_of_a_shared_depots_pending_readings_or_of_anothe
     network.api("d1").post(&format!("/api/v1/excursions/{id}/acknowledge"), &json!({"note": "moved"})).unwrap();
     until("the note waits", || network.api("d1").get("/api/v1/uplink").unwrap()["unsent_notes"] == 1);
     assert_eq!(as_customer(&network, "d1", "/api/v1/uplink")["unsent_notes"], 0);
+}
+
+#[test]
+fn a_labels_name_may_be_in_any_case_in_every_command_and_token() {
+    let fleet = |folder: &std::path::Path| {
+        fleet(folder);
+        fs::write(folder.join("sensors.csv"), SENSORS.replacen("customer", "Customer", 1)).unwrap();
+    };
+    let network = Network::start_with(fleet, &crate::archive::QUICK);
+    let create = ["token", "create", "acme", "--role", "view", "--only", "CUSTOMER=acme", "--only", "Depot=d1"];
+    let made = network.cli("r1", &create);
+    assert!(!String::from_utf8_lossy(&made.stderr).contains("spelling"));
+    let narrow = succeeded(made);
+    let token = succeeded(network.cli("r1", &["token", "create", "all", "--role", "view", "--only", "customer=acme"]));
+    succeeded(network.cli("r1", &["maintenance", "add", "customer=acme", "--for", "1h", "--note", "seals"]));
+    let batch = [6000, 1].map(|ago| json!({"sensor": "own", "time": now() + 6000 - ago, "value": 12.5}));
+    let logged_at = network.api("d1").post("/api/v1/readings", &json!(batch)).unwrap()["logged_at"].as_i64().unwrap();
+    assert!(await_excursion(&network, "r1", "maintenance=true")["maintenance"].is_string());
+    let routes = [
+        ("r1", &narrow, "excursions"),
+        ("r1", &narrow, "latest?depot=d1"),
+        ("d1", &narrow, "history?sensor=own"),
+        ("r1", &token, "answers?query=warmest"),
+        ("r1", &token, "units?query=warmest&group=%7B%22cusTomer%22:%22acme%22%7D"),
+    ];
+    for (node, token, route) in routes {
+        until(route, || ask(&network, node, token.trim(), "get", &format!("/api/v1/{route}"), &[]).1.contains("12.5"));
+    }
+    crate::archive::await_past(&network, "d1", "archived_to", logged_at);
+    let report = ["report", "--label", "customer=acme", "--label", "DEPOT=d1"];
+    assert!(succeeded(crate::archive::with_archive(&network, &report)).contains("12.5"));
+    assert!(
+        !network.cli("r1", &["maintenance", "add", "unit=a", "Unit=b", "--for", "1h", "--note", "x"]).status.success()
+    );
 }

@@ -27,6 +27,9 @@ const MERGE_AFTER: usize = 60;
 const RETRY: Duration = Duration::from_secs(2);
 /// An offer is made again after this, since the link that carried it may have ended.
 const OFFER_ANSWERED_WITHIN: Duration = Duration::from_secs(5);
+/// The roots have a change of fleet stored at once, and ask another hub within seconds if that fails.
+const FLEET_WITHIN: Duration = Duration::from_secs(30);
+const FIRST_LOOK_AGAIN: Duration = Duration::from_millis(100);
 /// The root has stopped waiting for a history by then.
 const HISTORY_WITHIN: Duration = Duration::from_secs(7);
 /// A depot is told sooner that nothing has been found yet, but a late answer is kept for its next ask.
@@ -54,6 +57,8 @@ struct Worker {
     merge_is_due: Notify,
     fetches: Semaphore,
     fleet: FleetArchiver,
+    /// False from a wait that was in vain until the archive lacks no change.
+    awaits_fleet: Cell<bool>,
     bytes: Counter,
     failures: Counter,
     damaged: Gauge,
@@ -79,6 +84,7 @@ impl Archiver {
             merge_is_due,
             fetches: Semaphore::new(MOST_FETCHES),
             fleet: FleetArchiver::default(),
+            awaits_fleet: Cell::new(true),
             bytes,
             failures,
             damaged,
@@ -148,7 +154,6 @@ impl Worker {
                     self.bytes.inc_by(stored.bytes);
                     self.unmerged.update(|count| count + 1);
                     self.merge_is_due.notify_one();
-                    self.look_for_fleet(&uploads).await;
                     return stored.refused;
                 }
                 Err(error) => self.note_failure(&error, "store readings"),
@@ -157,12 +162,29 @@ impl Worker {
         }
     }
 
-    /// An archive that is started again has the old one's id, so the roots cannot tell that it lacks what they have had stored.
-    async fn look_for_fleet(&self, uploads: &[Upload]) {
-        match async { self.given()?.stored_versions().await }.await {
-            Ok(stored) if !stored.is_empty() && stored.lack(&LoggedVersions::of(uploads)).is_empty() => {}
-            Ok(_) => drop(self.outbox.send(ArchiveReply::LacksFleet)),
-            Err(error) => self.note_failure(&error, "look for the fleet"),
+    /// Waits until the archive has the changes of fleet that these are under, so that a reader can tell when one is missing.
+    ///
+    /// An archive that is started again has the old one's id, so the roots must be told that it lacks what they have had stored. And a change
+    /// may be gone from every disk, which must keep no readings out.
+    async fn await_fleet(&self, archive: &Archive, uploads: &[Upload]) -> tiertrack_archive::Result<()> {
+        let (logged, began, mut pause) = (LoggedVersions::of(uploads), Instant::now(), FIRST_LOOK_AGAIN);
+        let mut has_told = false;
+        loop {
+            let stored = archive.stored_versions().await?;
+            if !stored.is_empty() && stored.lack(&logged).is_empty() {
+                self.awaits_fleet.set(true);
+                return Ok(());
+            }
+            let gives_up = !self.awaits_fleet.get() || began.elapsed() >= FLEET_WITHIN;
+            if (gives_up || began.elapsed() >= RETRY) && !std::mem::replace(&mut has_told, true) {
+                self.outbox.send(ArchiveReply::LacksFleet).ok();
+            }
+            if gives_up {
+                self.awaits_fleet.set(false);
+                return Ok(());
+            }
+            tokio::time::sleep(pause).await;
+            pause = RETRY.min(2 * pause);
         }
     }
 
@@ -180,6 +202,7 @@ impl Worker {
             tokio::time::timeout(OFFER_ANSWERED_WITHIN, self.id.clone().wait_for(Option::is_some)).await.ok();
         }
         let archive = self.checked().await?;
+        self.await_fleet(archive, uploads).await?;
         archive.store_dates(dates).await?;
         let stored = archive.store(&self.hub, uploads.clone()).await?;
         // A share that went away meanwhile may have left the object on this machine's own disk.

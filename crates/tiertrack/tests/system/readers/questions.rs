@@ -263,8 +263,7 @@ fn without_its_newest_change_of_fleet() -> Past {
 }
 
 #[test]
-#[should_panic(expected = "the archive passes")]
-fn known_issue_verify_misses_the_newest_change_of_fleet() {
+fn verify_finds_that_the_newest_change_of_fleet_is_missing() {
     assert_ne!(without_its_newest_change_of_fleet().problems(), 0, "the archive passes");
 }
 

@@ -5,6 +5,7 @@ pub mod record;
 pub mod report;
 mod shortfalls;
 mod signers;
+mod uploads;
 mod verify;
 
 use std::collections::BTreeMap;

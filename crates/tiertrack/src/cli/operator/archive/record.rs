@@ -1,14 +1,17 @@
 //! `tiertrack record`: one sensor's readings from the archive, as CSV.
 
 use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::TryStreamExt;
 use tiertrack_archive::{Point, Ranges, Wanted};
 use tiertrack_intake::parse::Thousandths;
+use tiertrack_protocol::inquiry::LONGEST_HISTORY;
+use tiertrack_query::Time;
 
-use super::{ArchiveArgs, Period, any_root, block_on, homes, shortfalls};
+use super::{ArchiveArgs, Period, any_root, block_on, homes, shortfalls, uploads};
 use crate::cli::operator::ClientArgs;
 use crate::sheet;
 use crate::utc::Rfc3339;
@@ -37,9 +40,10 @@ pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Re
         let selection = archive.select_with_homes(wanted, period.clone(), homes).await?;
         let selection = selection.with_later_losses().await;
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-        let mut is_empty = true;
+        let (mut is_empty, mut waits) = (true, LongestWaits::starting_at(period.start));
         let mut print = |out: &mut BufWriter<_>, Point { time, value }| {
             is_empty = false;
+            waits.add(time);
             write!(out, "{},{}", Rfc3339(time), Thousandths(value))
         };
         if logged {
@@ -75,6 +79,9 @@ pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Re
         if selection.coverage_of(&sensor).next().is_none() {
             eprintln!("It has none at any other time either, so it cannot tell whether some were lost.");
         }
+        // What follows the archive's reach is remarked on below.
+        waits.add(period.end.min(selection.doubts(&sensor).reach));
+        uploads::are_filled(root.as_ref(), &sensor, &waits.longest);
         shortfalls::tell_of_lost_uploads(&selection, [&sensor]).await?;
         shortfalls::tell_of_pending(&selection.aftermath().await?, |name| name == sensor);
         let mut depots = selection.shortfalls(&sensor).await?;
@@ -92,6 +99,29 @@ pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Re
         shortfalls::tell_of(&depots);
         Ok(())
     })
+}
+
+/// The stretches without a reading in which an upload would most likely belong.
+struct LongestWaits {
+    last: Time,
+    longest: Vec<Range<Time>>,
+}
+
+impl LongestWaits {
+    const MOST: usize = 3;
+
+    fn starting_at(start: Time) -> LongestWaits {
+        LongestWaits { last: start - 1, longest: Vec::new() }
+    }
+
+    fn add(&mut self, time: Time) {
+        let wait = std::mem::replace(&mut self.last, time).max(time - LONGEST_HISTORY)..time;
+        let place = self.longest.partition_point(|it| it.end - it.start >= wait.end - wait.start);
+        if place < Self::MOST && wait.start + 1 < wait.end {
+            self.longest.insert(place, wait);
+            self.longest.truncate(Self::MOST);
+        }
+    }
 }
 
 /// Quoted, if it needs to be.

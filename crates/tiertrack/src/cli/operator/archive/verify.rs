@@ -47,6 +47,9 @@ pub fn run(Args { archive: ArchiveArgs { archive, signers }, client }: Args) -> 
             Problem::Omitted { depot, by } => {
                 writeln!(out, "Taken out: no object has the last records that {depot} logged {}", stretch((-1, *by)))
             }
+            Problem::Unlabelled { depot, after, to } => {
+                writeln!(out, "Missing: the change of fleet under which {depot} logged {}", stretch((*after, *to)))
+            }
             Problem::SetAside(name) => {
                 writeln!(out, "Set aside: {name} has a part that no honest depot sent. Revoke that key, and delete it")
             }

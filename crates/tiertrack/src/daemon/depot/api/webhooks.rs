@@ -44,7 +44,7 @@ pub async fn receive(
         let is_meant = |name: &str, time| vocabulary.is_sensor(name) || was_here(name, time);
         let mut batch = parse::mapped(source, body, now, &vocabulary, &is_meant)?;
         // A device goes on sending a field that has been retired, so that is an error only if it has no other reading.
-        if batch.iter().len() == 0 && !vocabulary.retired.is_empty() {
+        if batch.has_found_nothing() && !vocabulary.retired.is_empty() {
             batch = parse::mapped(source, body, now, &vocabulary, &|name, _| vocabulary.is_or_was_sensor(name))?;
         }
         batch.parts = vec![batch.take_part(body)];

@@ -29,7 +29,12 @@ pub(super) struct Row {
 impl Row {
     /// Its group, if the token may see it.
     async fn group_for(&self, root: &Root, viewer: &Viewer) -> Result<BTreeMap<String, String>, ApiError> {
-        let group = parse(self.group.as_deref().unwrap_or("{}").as_bytes())?;
+        let given: BTreeMap<String, String> = parse(self.group.as_deref().unwrap_or("{}").as_bytes())?;
+        let name = self.query.clone();
+        let columns = root.glance(move |state| Some(state.catalog().query(&name)?.1.columns.to_vec())).await;
+        let spelt =
+            |name: String| columns.iter().flatten().find(|it| it.eq_ignore_ascii_case(&name)).cloned().unwrap_or(name);
+        let group = given.into_iter().map(|(name, text)| (spelt(name), text)).collect();
         match viewer.scope(root).await?.is_none_or(|(catalog, scope)| scope.has_row(&catalog, &self.query, &group)) {
             true => Ok(group),
             false => Err(unknown("row", viewer)),

@@ -260,7 +260,8 @@ impl Share {
 }
 
 fn has_columns(sensor: &archive::Subject, only: &Selector) -> bool {
-    only.0.keys().all(|column| ["depot", "sensor"].contains(&column.as_str()) || sensor.labels.contains_key(column))
+    let columns = || sensor.labels.keys().map(String::as_str).chain(["depot", "sensor"]);
+    only.0.keys().all(|column| columns().any(|it| it.eq_ignore_ascii_case(column)))
 }
 
 /// Whether the fleet is known to have a token's columns still. A retired sensor's own eras do not show that one was dropped.

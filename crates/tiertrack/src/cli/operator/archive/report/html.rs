@@ -76,7 +76,8 @@ fn summary(sections: &[Section]) -> Markup {
 }
 
 fn section(section: &Section, whole: &Range<Time>) -> Markup {
-    let Section { sensor, depots, figures, why_less, causes, rejected, pending, excursions, why_fewer } = section;
+    let Section { sensor, depots, figures, why_less, causes, reach, rejected, pending, excursions, why_fewer } =
+        section;
     let labels = sensor.labels.iter().filter(|(column, value)| *column != "depot" && !value.is_empty());
     let depots = if depots.is_empty() { sensor.labels.get("depot").cloned() } else { Some(depots.join(", ")) };
     let about: Vec<_> = depots
@@ -96,6 +97,9 @@ fn section(section: &Section, whole: &Range<Time>) -> Markup {
                 }
                 @if !figures.elsewhere.is_empty() {
                     p.note { "For " (span(figures.time_elsewhere())) " in between, " (why_less) ". That time is not in this section." }
+                }
+                @if let Some(reach) = reach {
+                    p.note { "The archive is behind the depot's own log, which it has up to " (when(*reach)) ". A later upload may fill a gap." }
                 }
                 @if *pending > 0 {
                     p.flag { "Pending readings, which do not count yet and are in no figure: " (grouped(*pending as u64)) }
@@ -151,6 +155,9 @@ fn in_words(cause: Cause) -> &'static str {
         Cause::Rejected => "The depot rejected readings of that time. They are listed below.",
         Cause::PerhapsRejected => "Some of the rejected readings that are listed below may be of that time.",
         Cause::NotArchived => "Some or all of it is not archived yet, or is missing.",
+        Cause::Uploaded => {
+            "The depot has readings of that time, which are not archived yet. Make this report again in a minute or two."
+        }
         Cause::LostIfLate => "The depot logged nothing of that time, unless it came late, in a stretch that was lost.",
     }
 }

@@ -63,6 +63,8 @@ impl Sources<'_> {
         }
         let mut reply = tokio::task::block_in_place(|| root.get(&format!("/api/v1/sensors?sensor={}", escape(name))))?;
         let listed = serde_json::from_value::<Vec<Listed>>(reply["sensors"].take())?.pop();
-        Ok(listed.is_some_and(|Listed { labels }| self.subject.has_labels(&Sensor { labels, ..Sensor::default() })))
+        Ok(listed.is_some_and(|Listed { labels }| {
+            self.subject.has_labels(&Sensor { name: name.clone(), labels, ..Sensor::default() })
+        }))
     }
 }

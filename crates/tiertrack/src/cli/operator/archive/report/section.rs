@@ -14,6 +14,7 @@ use super::excursions::{Excursion, Sight, excursions};
 use super::figures::Figures;
 use super::rejected::{Spell, has_some_in, may_have_some_in, spells};
 use super::subject::{Sensor, Subject};
+use crate::cli::operator::archive::uploads::{Filled, are_filled};
 use crate::client::Client;
 
 pub struct Section {
@@ -24,6 +25,8 @@ pub struct Section {
     pub why_less: String,
     /// For each of the gaps. With none, nothing was logged.
     pub causes: Vec<Vec<Cause>>,
+    /// How far the archive has its depot's log, if a later upload may have filled a gap and the depot could not be asked.
+    pub reach: Option<Time>,
     pub rejected: Vec<Spell>,
     /// How many of its readings do not count yet.
     pub pending: usize,
@@ -42,6 +45,7 @@ pub enum Cause {
     Rejected,
     PerhapsRejected,
     NotArchived,
+    Uploaded,
     LostIfLate,
 }
 
@@ -100,7 +104,17 @@ impl Sources<'_> {
         let away = if self.subject.depot.is_some() { "it was not at this depot" } else { "it was not in the fleet" };
         let reasons =
             [share.has_other_labels.then_some("its readings have other labels"), share.was_away.then_some(away)];
-        let causes = figures.gaps.iter().map(|gap| causes(gap, &share, &doubts, &notes, &pending)).collect();
+        let mut causes = Vec::from_iter(figures.gaps.iter().map(|gap| causes(gap, &share, &doubts, &notes, &pending)));
+        let may_be_filled =
+            |causes: &[Cause]| !causes.iter().any(|it| matches!(it, Cause::OtherLabels | Cause::NotArchived));
+        let (open, gaps): (Vec<_>, Vec<_>) =
+            causes.iter_mut().zip(figures.gaps.iter().cloned()).filter(|it| may_be_filled(it.0)).unzip();
+        let filled = are_filled(self.root, name, &gaps);
+        for (causes, _) in open.into_iter().zip(&filled).filter(|it| *it.1 == Filled::Yes) {
+            causes.retain(|it| !matches!(it, Cause::LostIfLate));
+            causes.push(Cause::Uploaded);
+        }
+        let reach = filled.contains(&Filled::Unknown).then_some(doubts.reach).filter(|&reach| reach >= 0);
         let mut rejected = spells(notes, &figures.period, figures.longest_wait);
         for spell in &mut rejected {
             spell.is_shared = self.may_be_anothers(life, &share, spell.dates.0..spell.dates.1 + 1);
@@ -115,6 +129,7 @@ impl Sources<'_> {
                 .collect(),
             why_less: Vec::from_iter(reasons.into_iter().flatten()).join(", or "),
             causes,
+            reach,
             pending: pending.len(),
             rejected,
             figures,

@@ -48,17 +48,22 @@ pub struct Sensor {
 }
 
 impl Sensor {
+    /// The column's name may be in any case.
+    fn label(&self, column: &str) -> Option<&str> {
+        let label = self.labels.iter().find(|it| it.0.eq_ignore_ascii_case(column)).map(|it| it.1.as_str());
+        label.or(column.eq_ignore_ascii_case("sensor").then_some(&self.name))
+    }
+
     /// It is taken for one unless the fleet says otherwise.
     pub fn is_thermometer(&self) -> bool {
-        let kind = self.labels.iter().find(|(column, text)| column.eq_ignore_ascii_case("kind") && !text.is_empty());
-        kind.is_none_or(|(_, kind)| kind.to_lowercase().starts_with("temp"))
+        self.label("kind").is_none_or(|kind| kind.is_empty() || kind.to_lowercase().starts_with("temp"))
     }
 }
 
 impl Subject {
     /// Takes `--label depot=NAME` for `--depot NAME`.
     pub fn with_one_depot(mut self) -> anyhow::Result<Subject> {
-        for (_, depot) in self.labels.extract_if(.., |(column, _)| column == "depot") {
+        for (_, depot) in self.labels.extract_if(.., |(column, _)| column.eq_ignore_ascii_case("depot")) {
             ensure!(*self.depot.get_or_insert(depot.clone()) == depot, "a report can be about only one depot");
         }
         Ok(self)
@@ -110,7 +115,7 @@ impl Subject {
         let (mut lives, others): (Vec<_>, Vec<_>) = all.partition(is_here);
         let guises = || lives.iter().flat_map(|life| &life.guises);
         for given in [&self.min, &self.max].into_iter().flatten().filter(|given| number(given).is_none()) {
-            let is_column = lives.is_empty() || guises().any(|guise| guise.labels.contains_key(given));
+            let is_column = lives.is_empty() || guises().any(|guise| guise.label(given).is_some());
             ensure!(is_column, "the limit `{given}` is neither a number nor a label");
         }
 
@@ -134,7 +139,7 @@ impl Subject {
     }
 
     pub fn has_labels(&self, sensor: &Sensor) -> bool {
-        self.labels.iter().all(|(column, text)| sensor.labels.get(column) == Some(text))
+        self.labels.iter().all(|(column, text)| sensor.label(column) == Some(text))
     }
 
     pub fn with_limits(&self, sensor: &Sensor) -> anyhow::Result<Sensor> {
@@ -153,7 +158,7 @@ impl fmt::Display for Subject {
 }
 
 fn label(text: &str) -> Result<(String, String), &'static str> {
-    text.split_once('=').map(|(column, value)| (column.into(), value.into())).ok_or("write it as COLUMN=VALUE")
+    text.split_once('=').map(|(column, value)| (column.trim().into(), value.into())).ok_or("write it as COLUMN=VALUE")
 }
 
 fn number(text: &str) -> Option<i64> {
@@ -166,7 +171,7 @@ fn limit(given: Option<&str>, sensor: &Sensor) -> anyhow::Result<Option<i64>> {
     if let Some(limit) = number(given) {
         return Ok(sensor.is_thermometer().then_some(limit));
     }
-    let text = sensor.labels.get(given).filter(|text| !text.is_empty());
+    let text = sensor.label(given).filter(|text| !text.is_empty());
     text.map(|text| number(text).with_context(|| format!("{}'s {given} is `{text}`, not a number", sensor.name)))
         .transpose()
 }
