@@ -61,7 +61,7 @@ async fn it_is_merged_beside_the_second_and_its_readings_have_no_log_times() {
 async fn the_second_format_is_read() {
     let (archive, log) = (in_folder(&sample("format-2")), Log::with_everything());
     assert_eq!(crate::logs::tail(&archive, log.end(), -1).await.1, log.batches);
-    crate::assert_lacks_only_its_fleet(&archive).await;
+    crate::assert_lacks_only_its_fleet(&archive, &[]).await;
 }
 
 /// Release 0.4.0 wrote it. One reading counts, and one that is an hour older is pending.

@@ -143,7 +143,7 @@ async fn every_record_comes_back_in_log_order_and_every_reading_with_its_log_tim
             assert_eq!(fetch(&archive, log.end(), filter).await.1, expected, "seed {seed}");
         }
         check_rows(&archive, &log).await;
-        crate::assert_lacks_only_its_fleet(&archive).await;
+        crate::assert_lacks_only_its_fleet(&archive, &[("d1", START + 48 * HOUR)]).await;
     }
 }
 

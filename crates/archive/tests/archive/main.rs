@@ -75,7 +75,7 @@ fn files(folder: &Path) -> Vec<PathBuf> {
 }
 
 /// For an archive that has been given a log of `d1` with its versions of the fleet, and no change of fleet.
-async fn assert_lacks_only_its_fleet(archive: &Archive) {
-    let found = problems(archive, &[]).await;
+async fn assert_lacks_only_its_fleet(archive: &Archive, expected: &[(&str, i64)]) {
+    let found = problems(archive, expected).await;
     assert!(matches!(&found[..], [only] if only.starts_with("Unlabelled { depot: \"d1\"")), "{found:?}");
 }
