@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Ms;
 use super::fleet::{Depot, Fleet};
-use super::history::{Histories, History};
+use super::history::History;
 use super::record::{Sighting, Watched};
 use super::violation::{Kind, Violations};
 
@@ -58,7 +58,7 @@ impl Outcome {
 pub fn check(
     fleet: &Fleet,
     depot: usize,
-    histories: &Histories,
+    history: &History,
     holdings: Option<&Holdings>,
     watched: &Watched,
     found: &mut Violations,
@@ -72,7 +72,7 @@ pub fn check(
         outcome.worst_lag = check_pace(&fleet.depots[depot], sightings, watched, found);
     }
     if let Some((archive, holdings)) = watched.archive.as_ref().zip(holdings) {
-        let case = Case { fleet, name, histories, holdings, at: watched.end };
+        let case = Case { fleet, name, history, holdings, at: watched.end };
         outcome.readings = case.check(archive.last[depot], archive.was_awaited, found);
     }
     outcome
@@ -117,15 +117,15 @@ fn check_pace(
 struct Case<'a> {
     fleet: &'a Fleet,
     name: &'a str,
-    histories: &'a Histories,
+    history: &'a History,
     holdings: &'a Holdings,
     at: Ms,
 }
 
 impl Case<'_> {
-    /// Each reading that counts in a history, as its log time and what the archive should have for it.
-    fn counted<'a>(&'a self, history: &'a History) -> impl Iterator<Item = (Ms, (&'a str, Ms, i64))> {
-        history.batches.iter().flat_map(|(logged_at, readings)| {
+    /// Each reading that counts, as its log time and what the archive should have for it.
+    fn counted(&self) -> impl Iterator<Item = (Ms, (&str, Ms, i64))> {
+        self.history.batches.iter().flat_map(|(logged_at, readings)| {
             let name = |sensor: usize| self.fleet.sensors[sensor].name();
             readings.iter().map(move |it| (*logged_at, (name(it.sensor), it.time, it.thousandths())))
         })
@@ -133,7 +133,7 @@ impl Case<'_> {
 
     /// Returns how many readings were due and found.
     fn check(&self, archived_to: Option<Ms>, was_awaited: bool, found: &mut Violations) -> u64 {
-        let (name, history, mut held) = (self.name, self.histories.last(), HashMap::new());
+        let (name, mut held) = (self.name, HashMap::new());
         for (sensor, readings) in &self.holdings.sensors {
             for &(time, value) in readings {
                 if held.insert((sensor.as_str(), time, value), false).is_some() {
@@ -141,8 +141,7 @@ impl Case<'_> {
                 }
             }
         }
-        // What roots counted before they were restored stays in the archive.
-        for (_, reading) in self.histories.iter().flat_map(|(history, _)| self.counted(history)) {
+        for (_, reading) in self.counted() {
             held.entry(reading).and_modify(|counts| *counts = true);
         }
         let strays: BTreeSet<_> = held.iter().filter(|(_, counts)| !**counts).map(|(reading, _)| reading).collect();
@@ -151,20 +150,15 @@ impl Case<'_> {
             found.add(Kind::Archive, first.1, || format!("{name} has {count} archived that do not count: {first:?}"));
         }
 
-        // Otherwise it may have been archived at the time that it had before a restore.
-        if self.histories.iter().count() == 1 {
-            let given = |sensor: &str, time| self.holdings.log_times.get(sensor)?.get(&time).copied();
-            let mut misdated = self.counted(history).filter(|it| held.contains_key(&it.1));
-            if let Some((at, (sensor, time, _))) = misdated.find(|&(at, it)| given(it.0, it.1) != Some(at)) {
-                let given = given(sensor, time);
-                found.add(Kind::Archive, at, || {
-                    format!("{sensor}'s reading of {time} was logged at {at}, not {given:?}")
-                });
-            }
+        let given = |sensor: &str, time| self.holdings.log_times.get(sensor)?.get(&time).copied();
+        let mut misdated = self.counted().filter(|it| held.contains_key(&it.1));
+        if let Some((at, (sensor, time, _))) = misdated.find(|&(at, it)| given(it.0, it.1) != Some(at)) {
+            let given = given(sensor, time);
+            found.add(Kind::Archive, at, || format!("{sensor}'s reading of {time} was logged at {at}, not {given:?}"));
         }
 
         let (mut present, mut missing) = (0, Vec::new());
-        for (logged_at, reading) in self.counted(history).filter(|it| was_awaited || Some(it.0) <= archived_to) {
+        for (logged_at, reading) in self.counted().filter(|it| was_awaited || Some(it.0) <= archived_to) {
             if held.contains_key(&reading) {
                 present += 1;
             } else {

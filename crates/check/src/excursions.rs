@@ -19,7 +19,7 @@ pub use self::explanations::Unless;
 use self::runs::{Covered, Runs};
 use super::faults::{Faults, clear_of};
 use super::fleet::Fleet;
-use super::history::{Histories, History};
+use super::history::History;
 use super::timing::Lags;
 use super::violation::{Kind, Violations};
 use super::{GRACE, Ms};
@@ -191,20 +191,19 @@ impl Excursions {
         &self,
         fleet: &Fleet,
         depot: usize,
-        histories: &Histories,
+        history: &History,
         faults: &Faults,
         found: &mut Violations,
     ) -> Result<Outcome> {
         let (name, mut outcome) = (&fleet.depots[depot].name, Outcome::default());
         let mut shown = BTreeMap::<&str, &Listed>::new();
-        let mut truths = Vec::new();
-        for (history, restores) in histories.iter().filter(|_| !self.rules.is_empty()) {
-            truths.push((restores, history, runs::find(fleet, depot, history, &self.rules)?));
+        if self.rules.is_empty() {
+            return Ok(outcome);
         }
+        let runs = &runs::find(fleet, depot, history, &self.rules)?;
         for (place, listing) in self.listings.iter().enumerate() {
             shown.retain(|&id, _| !listing.gone.contains(id));
             shown.extend(listing.changed.iter().filter(|it| it.depot == *name).map(|it| (it.id.as_str(), it)));
-            let Some((_, history, runs)) = truths.iter().find(|it| it.0.contains(&listing.restores)) else { continue };
             let covered @ (before, _) = listing.covered[depot];
             for flaw in flaws(&Vec::from_iter(shown.values().copied()), runs, covered, history) {
                 found.add(Kind::Excursion, listing.at, || format!("at {name}, covered to {covered:?}: {flaw}"));

@@ -3,7 +3,7 @@
 //! That is each distinct reading that it acknowledged, at its first receipt's time. Where a fault or a move lets a reading count later
 //! or elsewhere, the depot's log at the close gives the times, once it has been [held to the receipts](super::witness).
 //!
-//! A disk that is lost after a restore may be rebuilt from an earlier cursor. So a depot can have had another history before one.
+//! What has counted is final, so one history holds for the whole run, whatever was restored in it.
 
 use std::collections::{HashMap, HashSet};
 
@@ -25,18 +25,16 @@ pub struct History {
     steps: Vec<(Ms, Step)>,
 }
 
-/// One depot's histories, each with the numbers of restores after which it is true. Most depots have just one.
-pub struct Histories(Vec<(History, Vec<usize>)>);
-
-impl Histories {
-    pub fn new(
+impl History {
+    /// Adds to `found` whatever is wrong with the depot's receipts, or with its log.
+    pub fn of(
         fleet: &Fleet,
         depot: usize,
         sent: &Sent,
         watched: &Watched,
         faults: &Faults,
         found: &mut Violations,
-    ) -> Histories {
+    ) -> History {
         let name = &fleet.depots[depot].name;
         found.merge(sent.violations.clone());
         let wrong_clocks = faults.wrong_clocks(Some(depot));
@@ -50,39 +48,21 @@ impl Histories {
             found.add(Kind::Receipt, good.time, || format!("{name} rejected {} such as {good:?}", refused.len()));
         }
 
-        let first_loss = sent.losses.first();
-        let by_receipts = History::by_receipts(fleet, sent, first_loss.map_or(sent.batches.len(), |it| it.batches));
-        let mut histories = vec![(by_receipts, Vec::from_iter(0..=watched.restores))];
-        if let Some(log) = &sent.log {
-            let is_over_by_the_loss = |restores: &usize| {
-                let mut seen = watched.depots[depot].sightings.iter().filter(|seen| seen.restores == *restores);
-                *restores < watched.restores && first_loss.is_some() && seen.all(|it| it.source.reset_at.is_none())
-            };
-            let (earlier, later) = (0..=watched.restores).partition(is_over_by_the_loss);
-            let witness = Witness { fleet, depot, sent, watched, faults };
-            let (batches, steps) = witness.check(log, found);
-            histories[0].1 = earlier;
-            histories.push((History::new(batches, steps), later));
-        }
-        for (History { batches, .. }, _) in &histories {
+        // Another disk's receipts may be dated before the first's, so only its log is held to an order.
+        let by_receipts =
+            History::by_receipts(fleet, sent, sent.losses.first().map_or(sent.batches.len(), |it| it.batches));
+        let by_log = sent.log.as_ref().map(|log| {
+            let (batches, steps) = Witness { fleet, depot, sent, watched, faults }.check(log, found);
+            History::new(batches, steps)
+        });
+        for History { batches, .. } in [&by_receipts].into_iter().chain(&by_log) {
             if let Some([earlier, later]) = batches.array_windows().find(|[earlier, later]| later.0 < earlier.0) {
                 found.add(Kind::Backward, earlier.0, || format!("{name} logged at {} after {}", later.0, earlier.0));
             }
         }
-        histories.retain(|(_, restores)| !restores.is_empty());
-        Histories(histories)
+        by_log.unwrap_or(by_receipts)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&History, &[usize])> {
-        self.0.iter().map(|(history, restores)| (history, restores.as_slice()))
-    }
-
-    pub fn last(&self) -> &History {
-        &self.0[self.0.len() - 1].0
-    }
-}
-
-impl History {
     pub(super) fn new(mut batches: Vec<(Ms, Vec<Reading>)>, steps: Vec<(Ms, Step)>) -> History {
         let mut counts = vec![0];
         for (_, readings) in &mut batches {

@@ -43,7 +43,7 @@ use rayon::prelude::*;
 
 use faults::Faults;
 use fleet::Fleet;
-use history::Histories;
+use history::History;
 pub use observer::Observer;
 use questions::Question;
 use record::{Answered, Watched};
@@ -103,11 +103,8 @@ pub fn judge(
     let check_depot = |depot: usize| -> Result<_> {
         let mut found = Violations::default();
         let sent = &sent(depot);
-        let histories = Histories::new(fleet, depot, sent, watched, faults, &mut found);
-        for (history, restores) in histories.iter() {
-            truth.add(depot, history, restores)?;
-        }
-        let history = histories.last();
+        let history = &History::of(fleet, depot, sent, watched, faults, &mut found);
+        truth.add(depot, history)?;
         if sent.inferred {
             sources::check_lost(fleet, depot, history, watched, &mut found);
             return Ok((found, 0, Timing::default(), Excuses::default(), Vec::new()));
@@ -115,14 +112,14 @@ pub fn judge(
         if !fleet.corrections.is_empty() {
             moved.lock().expect("no thread panicked").add(&Witness { fleet, depot, sent, watched, faults }, history);
         }
-        let of_depot = watched.excursions.check_depot(fleet, depot, &histories, faults, &mut found)?;
+        let of_depot = watched.excursions.check_depot(fleet, depot, history, faults, &mut found)?;
         excursions.lock().expect("no thread panicked").merge(of_depot);
-        let of_depot = archive::check(fleet, depot, &histories, sent.archived.as_ref(), watched, &mut found);
+        let of_depot = archive::check(fleet, depot, history, sent.archived.as_ref(), watched, &mut found);
         archived.lock().expect("no thread panicked").merge(of_depot);
         let of_depot = copies::check(fleet, depot, watched, faults, &mut found);
         copied.lock().expect("no thread panicked").merge(of_depot);
         let backlogs = throttling::backlogs(history, &watched.depots[depot]);
-        sources::check(fleet, depot, (&histories, sent), watched, faults, (ingress, &backlogs), &mut found);
+        sources::check(fleet, depot, (history, sent), watched, faults, (ingress, &backlogs), &mut found);
         let timing = match fleet.depots[depot].leeway() {
             0 => Timing::of_depot(depot, history, watched, faults, recovery_from, !backlogs.is_empty()),
             _ => Timing::default(),

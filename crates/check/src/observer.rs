@@ -235,13 +235,12 @@ impl Observer {
             pairs.filter(|(now, was)| (now.hub, now.stale, now.reset_at) != (was.hub, was.stale, was.reset_at)).count()
                 > 1
         };
-        let restores = self.record.restores;
         let Watched { snapshots, closed, end, violations, .. } = &mut self.record;
         if let Some(kept) = snapshots.last().filter(|_| closing && *closed) {
-            check_closes_alike(&self.questions, kept, &view.snapshot(restores), *end, violations);
+            check_closes_alike(&self.questions, kept, &view.snapshot(), *end, violations);
         }
         if !self.record.closed && (closing || self.due(moment, first, eventful)) {
-            self.record.snapshots.push(view.snapshot(restores));
+            self.record.snapshots.push(view.snapshot());
             self.record.closed = closing;
         }
         request.floor = Arc::new(view);

@@ -121,8 +121,6 @@ pub struct Reach {
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {
     pub moment: Ms,
-    /// How many times the roots had been restored by then.
-    pub restores: usize,
     pub sources: Vec<Source>,
     /// By query, for all that were answered.
     pub since: BTreeMap<u32, Option<Ms>>,

@@ -35,7 +35,7 @@ pub fn judge(
     let watched = observer.finish();
     let questions = Question::compile_all(fleet, &watched.definitions)?;
     let truth = Truth::new(fleet, &questions, &watched);
-    let add = |depot| truth.add(depot, &History::new(logged(depot), Vec::new()), &[0]);
+    let add = |depot| truth.add(depot, &History::new(logged(depot), Vec::new()));
     (0..fleet.depots.len()).into_par_iter().try_for_each(add)?;
 
     let mut found = watched.violations.clone();

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::faults::{Fault, Faults, Node, Outage, clear_of, may_be_mistimed};
 use super::fleet::Fleet;
-use super::history::{Histories, History};
+use super::history::History;
 use super::record::{Answered, Sighting, Watched};
 use super::sent::Sent;
 use super::throttling::Ingress;
@@ -41,50 +41,43 @@ struct Case<'a> {
 pub fn check(
     fleet: &Fleet,
     depot: usize,
-    (histories, sent): (&Histories, &Sent),
+    (history, sent): (&History, &Sent),
     watched: &Watched,
     faults: &Faults,
     (ingress, backlogs): (&Ingress, &[Range<Ms>]),
     found: &mut Violations,
 ) {
-    for (history, restores) in histories.iter() {
-        let mut logged: HashMap<_, _> =
-            fleet.depots[depot].sensors.iter().map(|&sensor| (sensor, Vec::new())).collect();
-        for (logged_at, reading, _) in history.arrivals(fleet).filter(|(.., is_newest)| *is_newest) {
-            logged.entry(reading.sensor).or_default().push(logged_at);
-        }
-        let wrong_clocks = faults.wrong_clocks(Some(depot));
-        let excused = watched.jumps();
-        let (name, silences) = (&fleet.depots[depot].name, faults.silences(Node::Depot(depot)));
-        let case = Case {
-            fleet,
-            depot,
-            name,
-            history,
-            sent,
-            watched,
-            faults,
-            ingress,
-            backlogs,
-            logged,
-            silences,
-            wrong_clocks,
-            wrong_root_clocks: faults.wrong_clocks(None),
-            excused,
-        };
-        let sightings = watched.depots[depot].sightings.iter().filter(|seen| restores.contains(&seen.restores));
-        let sightings = Vec::from_iter(sightings);
-        sightings.iter().for_each(|seen| case.check_sighting(seen, found));
-        case.check_resets(&sightings, found);
-        losses::check(name, &sightings, sent, history, found);
-        // These span the whole run, and go by the history that is true at its end.
-        if restores.contains(&watched.restores) {
-            case.check_hubs(found);
-            case.check_silences_shown(found);
-            case.check_rows_current(found);
-            case.check_closing(found);
-        }
+    let mut logged: HashMap<_, _> = fleet.depots[depot].sensors.iter().map(|&sensor| (sensor, Vec::new())).collect();
+    for (logged_at, reading, _) in history.arrivals(fleet).filter(|(.., is_newest)| *is_newest) {
+        logged.entry(reading.sensor).or_default().push(logged_at);
     }
+    let wrong_clocks = faults.wrong_clocks(Some(depot));
+    let excused = watched.jumps();
+    let (name, silences) = (&fleet.depots[depot].name, faults.silences(Node::Depot(depot)));
+    let case = Case {
+        fleet,
+        depot,
+        name,
+        history,
+        sent,
+        watched,
+        faults,
+        ingress,
+        backlogs,
+        logged,
+        silences,
+        wrong_clocks,
+        wrong_root_clocks: faults.wrong_clocks(None),
+        excused,
+    };
+    let sightings = Vec::from_iter(&watched.depots[depot].sightings);
+    sightings.iter().for_each(|seen| case.check_sighting(seen, found));
+    case.check_resets(&sightings, found);
+    losses::check(name, &sightings, sent, history, found);
+    case.check_hubs(found);
+    case.check_silences_shown(found);
+    case.check_rows_current(found);
+    case.check_closing(found);
 }
 
 /// All that can be asked of a depot whose record was lost: that its counts are ones it could have had, and that it is gone.

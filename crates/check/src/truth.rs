@@ -189,16 +189,15 @@ impl<'a> Truth<'a> {
         self.totals.into_inner().expect("no thread panicked")
     }
 
-    /// Adds one depot's part to every row, at the coverage that the row states for it, in the snapshots that were taken
-    /// after one of these numbers of restores.
-    pub fn add(&self, depot: usize, history: &History, restores: &[usize]) -> Result<()> {
+    /// Adds one depot's part to every row, at the coverage that the row states for it.
+    pub fn add(&self, depot: usize, history: &History) -> Result<()> {
         let db = sensor_table(self.fleet, self.fleet.depots[depot].sensors.iter().copied())?;
         let mut tables = Tables::new(&db, self.questions, depot as u32)?;
         let mut stays = Stays { fleet: self.fleet, by_name: HashMap::new() };
         let mut windows: HashMap<Key, Piece> = HashMap::new();
         let mut done = 0;
         let mut pieces = Vec::new();
-        let wants = self.wants(depot as u32, history, restores);
+        let wants = self.wants(depot as u32, history);
         let oldest_window = wants.values().flatten().filter_map(|want| want.key.window).min().unwrap_or(Ms::MAX);
         for ((batches, step), wants) in wants {
             let (mut added, mut replaced) = (Vec::new(), Vec::new());
@@ -252,15 +251,14 @@ impl<'a> Truth<'a> {
     }
 
     /// The rows that the depot can contribute to, by how many of its batches they cover, and the fleet that was then in force.
-    fn wants(&self, depot: u32, history: &History, restores: &[usize]) -> BTreeMap<(usize, Step), Vec<Want>> {
+    fn wants(&self, depot: u32, history: &History) -> BTreeMap<(usize, Step), Vec<Want>> {
         let mut wants: BTreeMap<_, Vec<Want>> = BTreeMap::new();
         let groups = self.questions.iter().zip(0..).flat_map(|(question, query)| {
             let own = question.groups.iter().zip(0..).filter(|(group, _)| group.depots.binary_search(&depot).is_ok());
             own.map(move |(_, group)| (query, group))
         });
         for id in groups {
-            let taken_then = self.snapshots.iter().enumerate().filter(|(_, it)| restores.contains(&it.restores));
-            for (snapshot, taken @ Snapshot { rows, sources, since, .. }) in taken_then {
+            for (snapshot, taken @ Snapshot { rows, sources, since, .. }) in self.snapshots.iter().enumerate() {
                 let mut want = |to, key, row| {
                     let cut = (history.batches_to(to), self.step_at(depot, to, history));
                     wants.entry(cut).or_default().push(Want { key, snapshot, row });

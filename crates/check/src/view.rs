@@ -251,9 +251,9 @@ impl View {
         }
     }
 
-    pub fn snapshot(&self, restores: usize) -> Snapshot {
+    pub fn snapshot(&self) -> Snapshot {
         let rows = self.rows.iter().map(|(key, row)| (*key, row.clone())).collect();
-        Snapshot { moment: self.moment, restores, sources: self.sources.clone(), since: self.since.clone(), rows }
+        Snapshot { moment: self.moment, sources: self.sources.clone(), since: self.since.clone(), rows }
     }
 }
 

@@ -5,7 +5,7 @@ use tiertrack_check::api::Source;
 use tiertrack_check::faults::{Fault, Outage};
 use tiertrack_check::losses::Damage;
 use tiertrack_check::observer::Event;
-use tiertrack_check::sent::Reading;
+use tiertrack_check::sent::{Loss, Reading};
 use tiertrack_check::violation::Kind::{self, *};
 
 use super::honest::{Run, at, log_without};
@@ -142,6 +142,20 @@ fn rejects_a_double_count_a_wrong_value_or_a_stuck_depot_after_a_restore() {
         run.frames[111..].iter_mut().for_each(|frame| frame.sources[0] = source.clone());
     });
     assert!(stuck.contains(&Progress) && stuck.contains(&Count));
+}
+
+/// The copy has all that the disk had, so no `reset_at` shows.
+#[test]
+fn a_depot_that_was_put_back_to_an_old_copy_is_judged_by_its_whole_log_before_a_restore_too() {
+    let with = |doctor: fn(&mut Run)| {
+        let mut run = restored();
+        run.sent[0].losses.push(Loss { at: at(30), batches: 30, copied: 30 });
+        run.sent[0].log = Some(log_without(&run.sent[0], usize::MAX..=usize::MAX));
+        doctor(&mut run);
+        found_with_backup(&run, Some(106))
+    };
+    assert_eq!(with(|_| {}), []);
+    assert_eq!(with(|run| run.frames[60].sources[0].readings -= 1), [Count]);
 }
 
 #[test]
