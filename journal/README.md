@@ -117,6 +117,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Installing a depot's package early](installing-early.md)
 - [Freezing the formats of 0.4.0](freezing-0.4.0.md)
 - [Migrating a root's folder](migrating-a-folder.md)
+- [Only the release that wrote a log should replay it](only-its-own-release-replays-a-log.md)
 - [Only the roots' clocks decide the time](network-time.md)
 - [Reading old formats by recorded shapes](reading-old-formats.md)
 - [The catalog never goes back](catalog-history.md)

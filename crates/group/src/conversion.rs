@@ -17,6 +17,7 @@ use crate::Error;
 use crate::data_dir::{FOLDER, LOG, SNAPSHOT};
 use crate::log::{self, Header, Memory};
 use crate::snapshot::{self, sync_parent};
+use crate::stopped;
 use crate::types::{Batch, Entry, LogId, Vote};
 use crate::wire::MAX_STATE;
 
@@ -33,7 +34,7 @@ pub struct Older {
     /// That of its log.
     pub version: u64,
     pub snapshot: Option<Vec<u8>>,
-    /// The entries of commands that follow it, as that release encoded them.
+    /// The entries of commands that follow it, as that release encoded them. There are none after a clean stop of 0.6.0 or later.
     pub entries: Vec<Vec<u8>>,
 }
 
@@ -116,6 +117,9 @@ fn converted(
             EntryPayload::Normal(batch) if batch != Batch::COMPARE => older.entries.push(batch.0.into()),
             _ => {}
         }
+    }
+    if let Some(state) = stopped::load(folder, last) {
+        (older.snapshot, older.entries) = (Some(state), Vec::new());
     }
     let state = make(older).map_err(|why| unconvertible(folder, why))?;
     let mut header = Header { version: log::VERSION, purged: None, ..header };

@@ -13,15 +13,20 @@ use openraft::{RaftMetrics, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::data_dir::FOLDER;
 use crate::health::{Fault, Health};
+use crate::log::Log;
 use crate::peers::{Peers, patience_for};
 use crate::room::Room;
 use crate::shared::{Barrier, Leader, Question, Raft, Running, Shared, Start, THINKING, is_settled_voter};
 use crate::types::{Batch, Id, Member, Types};
 use crate::wire::{MAX_BATCH, Reply, Request};
-use crate::{Config, Error, Machine, Stream, Unavailable, admission, barrier, checkup, recovery, roster, serve};
+use crate::{
+    Config, Error, Machine, Stream, Unavailable, admission, barrier, checkup, recovery, roster, serve, stopped,
+};
 
 const HEARTBEAT_MS: u64 = 75;
 /// A follower stands after the longest of these (the leader's lease) plus a random one: 0.7 to 0.9 s of
@@ -112,6 +117,9 @@ impl<M: Machine> Group<M> {
             }
             let store = shared.store.lock().take();
             if let Some(store) = store {
+                if result.is_ok() && shared.health.fault().is_none() && shared.running.get().is_some() {
+                    save_at_stop::<M>(&shared.config, &store.log).await;
+                }
                 store.log.close().await;
             }
             shared.room.close().await;
@@ -248,8 +256,18 @@ impl<M: Machine> Group<M> {
     }
 }
 
+/// If this fails, a later release replays the log, as after a crash.
+async fn save_at_stop<M: Machine>(config: &Config, log: &Log) {
+    let (folder, entries) = (config.data.join(FOLDER), log.entries());
+    let saved = spawn_blocking(move || stopped::save::<M>(&folder, entries)).await;
+    if let Err(error) = saved.unwrap_or_else(|panic| Err(panic.into())) {
+        tracing::warn!("cannot save the state for a later release: {error}");
+    }
+}
+
 async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
     let (store, mut replica, floor) = admission::admit(shared).await?;
+    stopped::discard(&shared.config.data.join(FOLDER));
     replica.watcher = shared.watcher.clone();
     let reached_floor = || store.log.last() >= floor.last;
     store.proven.store(reached_floor(), Ordering::Release);

@@ -1,7 +1,7 @@
 //! A deterministic [`Machine`] replicated over a group of 1, 3 or 5 processes.
 //!
 //! Consensus is openraft's. This crate adds what openraft leaves to its user: storage (`log`,
-//! `snapshot`, `replica`, `replay`, `room`), a network (`wire`, `peers`, `serve`), linearizable reads from any member
+//! `snapshot`, `stopped`, `replica`, `replay`, `room`), a network (`wire`, `peers`, `serve`), linearizable reads from any member
 //! (`barrier`), and a life cycle that needs no operator (`admission`, `rollback_marker`, `roster`).
 //!
 //! Raft assumes that a disk never forgets. Disks do, so a member here is a *name*, which the transport
@@ -38,6 +38,7 @@ mod roster;
 mod serve;
 mod shared;
 mod snapshot;
+mod stopped;
 mod types;
 mod wire;
 

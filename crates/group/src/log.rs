@@ -140,6 +140,10 @@ impl Log {
         memory.entries.values().next_back().map(|entry| entry.log_id).or(memory.header.purged)
     }
 
+    pub fn entries(&self) -> Vec<Entry> {
+        self.memory.read().entries.values().cloned().collect()
+    }
+
     /// The ids of every membership among its entries.
     pub fn members(&self) -> Vec<Id> {
         let memory = self.memory.read();

@@ -58,16 +58,19 @@ impl Snapshots {
         if current.as_ref().is_some_and(|current| current.last_log_id > meta.last_log_id) {
             return Ok(());
         }
-        let encoded = encode(meta);
-        let mut checksum = crc32fast::Hasher::new();
-        checksum.update(&VERSION.to_le_bytes());
-        checksum.update(&encoded);
-        checksum.update(state);
-        let checksum = checksum.finalize().to_le_bytes();
-        self.room.wait_for(|| replace(&self.path, &[&MAGIC, &VERSION.to_le_bytes(), &checksum, &encoded, state]))?;
+        self.room.wait_for(|| write_to(&self.path, meta, state))?;
         *current = Some(meta.clone());
         Ok(())
     }
+}
+
+pub(crate) fn write_to(path: &Path, meta: &Meta, state: &[u8]) -> io::Result<()> {
+    let encoded = encode(meta);
+    let mut checksum = crc32fast::Hasher::new();
+    checksum.update(&VERSION.to_le_bytes());
+    checksum.update(&encoded);
+    checksum.update(state);
+    replace(path, &[&MAGIC, &VERSION.to_le_bytes(), &checksum.finalize().to_le_bytes(), &encoded, state]).map(drop)
 }
 
 /// Checks a snapshot without holding it in memory. `path` only names it in errors.

@@ -50,6 +50,8 @@ async fn older_group(length: u64) -> (Cluster, Vec<u64>, [String; 3]) {
 async fn any_majority_agrees_on_one_members_state_that_has_all_that_was_committed() {
     let run = async |(length, [first, second, last]): (u64, [usize; 3])| {
         let (mut cluster, committed, names) = older_group(length).await;
+        // As after a crash, so that members replay their logs.
+        names[..2].iter().for_each(|name| drop(std::fs::remove_file(cluster.data(name).join("group/stopped"))));
         [first, second].into_iter().for_each(|place| cluster.start(&names[place]));
         let mut list = eventually(async || cluster.read(&names[first]).await.ok()).await;
         assert!(list.starts_with(&committed), "{list:?}");
@@ -106,4 +108,44 @@ async fn a_log_from_before_rows_had_checksums_is_refused_with_what_to_do() {
     });
     let refusal = tiertrack_group::convert(&cluster.data("r1"), List::convert).unwrap_err().to_string();
     assert!(refusal.contains("take a backup with that release"), "{refusal}");
+}
+
+/// The list that a conversion is given whole, and the number of entries that it is left to replay.
+fn left_to_convert(cluster: &Cluster, name: &str) -> (Vec<u64>, usize) {
+    let mut left = None;
+    let note = |older: tiertrack_group::Older| {
+        left = Some((older.snapshot.as_deref().map(|it| postcard::from_bytes(it).unwrap()), older.entries.len()));
+        List::convert(older)
+    };
+    assert!(tiertrack_group::convert(&cluster.data(name), note).unwrap());
+    left.map(|(list, entries)| (list.unwrap_or_default(), entries)).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clean_stop_leaves_a_later_release_no_entry_to_replay_not_even_one_that_is_uncommitted() {
+    for length in [2, 2 * SNAPSHOT_EVERY] {
+        let (cluster, committed, [leader, current, _]) = older_group(length).await;
+        assert_eq!(left_to_convert(&cluster, &leader), ([&committed[..], &[length + 3]].concat(), 0));
+        assert_eq!(left_to_convert(&cluster, &current), (committed, 0));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_state_from_an_earlier_stop_or_a_damaged_one_is_passed_over_for_the_log() {
+    for is_damaged in [false, true] {
+        let mut cluster = Cluster::started(1).await;
+        let file = cluster.data("r1").join("group/stopped");
+        cluster.grow_to(2).await;
+        cluster.stop_all().await;
+        let earlier = std::fs::read(&file).unwrap();
+        cluster.start_all();
+        cluster.grow_to(4).await;
+        assert!(!file.exists());
+        cluster.stop_all().await;
+        let mut last = std::fs::read(&file).unwrap();
+        *last.last_mut().unwrap() ^= 1;
+        std::fs::write(&file, if is_damaged { last } else { earlier }).unwrap();
+        make_older(&cluster, "r1");
+        assert_eq!(left_to_convert(&cluster, "r1"), (vec![], 4));
+    }
 }

@@ -1,0 +1,20 @@
+# Only the release that wrote a log should replay it
+
+**Problem.** To convert a folder of 0.4.0, release 0.5.0 applied that release's commands again, with a flag on some 40 lines to make each do what it had first done. Each later change to `State::apply` needs another such line, for good.
+And nothing showed when one was missing: the samples' logs had no restore in them.
+
+**Choice.** A clean stop saves the state with the whole log applied, as `group/stopped`. A later release converts that, and replays nothing. After a crash it still replays.
+
+| Option | Why not |
+|---|---|
+| Take a Raft snapshot at the stop | It counts as committed, so it must leave out a follower's last entries, which the others may have committed. A conversion needs those |
+| Save the running machine, and apply the rest to it | Requests that are still in flight could read entries that were never committed. It also needs the machine and its last entry under one lock |
+| **Replay the log on the snapshot, into a file of its own** | It holds a second state for a moment. A snapshot is taken whenever a replay would take over 400 ms, or five times a snapshot's cost, so that bounds the time |
+
+The file names the last entry. One that is stale or damaged is passed over, so a stop that is cut short costs nothing.
+
+**For 0.4.0 and 0.5.0,** which saved no such thing, `crates/migrate/logs` has logs that their own programs wrote, each with the backup of the same moment. The test converts both and compares what users see.
+So it holds no expected text that a change of the API would outdate. All six replayed alike at the freeze.
+
+**Totals were frozen by accident.** Hubs and the archive keep a depot's totals as they were written, and a rebuilt depot ignored any other format. So raising that version would have made a break at the first disk that was lost after an upgrade,
+and the evaluator's saved state could not change. Fetched totals now go through the migration, which the daemon hands to the depot and to the hub. Only the cursor at their head is still fixed.
