@@ -10,3 +10,5 @@ One guess was that catching up after an outage of the store takes too long if re
 with 60 depots, and finds no such lag. Nor did outages of 0 to 130 s under two limits. So no bug is known, and it is no longer listed.
 
 [Three harsh runs](../runs/harsh-931208.md), throttled for 23 to 75% of the time, had no lag over 98 s. Nor had four later ones, which lasted 38 minutes in all, a lag over 99 s.
+
+**Since 0.6.0** a zero that settled under 0.1.0 has `no_readings: null`, and is exported as the zero that it was, with a warning. The roots keep one time for that: how far that release had covered.

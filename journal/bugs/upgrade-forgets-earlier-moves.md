@@ -15,4 +15,7 @@ until it heard, and no reading that has counted may be dated after a move.
 
 **Cost.** Such a sensor's readings from before the upgrade are pending until its old depot has been upgraded too.
 
-**What is left.** A network that 0.4.0 has already migrated has a history that begins without those stays. It is [a known issue](../../docs/known-issues/lost-or-doubled/a-move-that-the-upgrade-to-0.4.0-forgot-stays-forgotten.md).
+**What is left.** A network that 0.4.0 has already migrated has a history that begins without those stays. It is a known issue.
+
+**Closed in 0.6.0.** Every conversion now gives the same stays to any sensor that is at several depots and has none, and so does a new founding on such a history. The first plan was a new kind of entry.
+That would have made a version of the catalog, and so barred going back, for a fact that the catalog's own numbers already show. Test: `a_move_that_the_upgrade_to_0_4_forgot_gets_its_stays`.

@@ -229,12 +229,12 @@ fn release_0_4_reads_past_the_entries_that_it_does_not_know() {
 }
 
 #[test]
-#[should_panic(expected = "release 0.4.0 cannot read past this entry")]
-fn known_issue_going_back_to_0_4_loses_the_changes_after_a_revival() {
+fn a_revival_is_known_to_stop_release_0_4_and_not_release_0_5() {
     use tiertrack_protocol::history::{Act, Entry};
     let act = Act::Revived { depot: 0, sensors: Vec::new() };
     let entry = Entry { version: 1, time: 2, who: String::new(), branch: 3, act, rests_on_edition: false };
-    assert!(is_read_by_release_0_4(&entry.to_bytes()), "release 0.4.0 cannot read past this entry");
+    assert!(entry.stops_release_0_4() && !is_read_by_release_0_4(&entry.to_bytes()));
+    assert!(!entry.stops_release_0_5() && Release::V0_5.decode("HistoryEntry", &entry.to_bytes()).is_ok());
 }
 
 /// That release ignores what follows an entry.

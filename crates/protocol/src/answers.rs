@@ -192,9 +192,10 @@ pub struct Row {
     /// Only in a ranking: whether the row certainly belongs in it. Otherwise groups that are left out may truly beat it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub certain: Option<bool>,
-    /// It is a settled count or sum, and is zero because none of its sensors read in its window.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub no_readings: bool,
+    /// It is a settled count or sum, and is zero because none of its sensors read in its window. It is null for a zero that settled
+    /// under release 0.1.0, which did not keep that.
+    #[serde(default = "known_false", skip_serializing_if = "is_known_false")]
+    pub no_readings: Option<bool>,
     /// Newer data cannot yet be proved within bound, so the row keeps its last value and its last coverage.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub held: bool,
@@ -208,6 +209,14 @@ pub struct Row {
     /// Retired depots whose data for this window is incomplete.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lacks: Vec<String>,
+}
+
+fn known_false() -> Option<bool> {
+    Some(false)
+}
+
+fn is_known_false(flag: &Option<bool>) -> bool {
+    *flag == known_false()
 }
 
 impl Row {

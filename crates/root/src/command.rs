@@ -213,6 +213,10 @@ pub enum Change {
     },
     PatchFleet(Box<FleetPatch>),
     Maintain(crate::Maintenance),
+    /// Take changes that the release before the upgrade could not read.
+    NoGoingBack,
+    /// Ask for no signature on what was logged by this time.
+    BelieveUnsignedTo(Time),
 }
 
 impl Change {
@@ -252,6 +256,8 @@ pub enum Outcome {
     Awaiting(Vec<String>),
     /// This many pending readings were given up with no word from their depot.
     WrittenOff(u32),
+    /// The release before the upgrade could not read it, and the operator may yet go back to that.
+    MayGoBack,
 }
 
 /// Every root hands each one to [`super::Sessions::applied`], in order.

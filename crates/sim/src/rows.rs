@@ -363,7 +363,7 @@ impl Watch {
         let is_heard = seen.coverage.iter().any(has_read);
         // A row whose sensors are all retired settles before its depots can say.
         let is_known = seen.coverage.iter().all(|&(_, time)| time > self.question.window(start).end);
-        let is_right = if row.no_readings { !is_heard } else { is_heard || !is_known };
+        let is_right = if row.no_readings == Some(true) { !is_heard } else { is_heard || !is_known };
         ensure!(is_right, "a window with no readings is not told from one of zero");
         Ok(())
     }

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::message::CohortId;
 use tiertrack_query::{Cell, DepotId, Fleet, Time, Version};
-use tiertrack_root::{Change, Command, Outcome, Reached, Remnant, State};
+use tiertrack_root::{Change, Command, Outcome, Reached, Remnant, State, WayBack};
 
 use crate::{Error, Release, Value, first_release};
 
@@ -49,6 +49,9 @@ pub fn state_of_backup(snapshot: &[u8], now: Time) -> Result<State, Error> {
     if let Some(release) = release_of(snapshot) {
         state.skip_unrecorded_versions();
         allow_any_unsigned_copies(&mut state, release, now);
+        if release < Release::V0_5 {
+            state.expect_unsigned_leads();
+        }
     }
     Ok(state)
 }
@@ -67,6 +70,11 @@ fn end_release(state: &mut State, release: Release) {
         state.end_release_0_4();
     }
     state.end_release_0_5();
+    match release {
+        Release::V0_1 | Release::V0_2 | Release::V0_3 => {}
+        Release::V0_4 => state.keep_way_back(WayBack::To0_4),
+        Release::V0_5 => state.keep_way_back(WayBack::To0_5),
+    }
 }
 
 /// Depots have signed their logs since 0.5.0.

@@ -100,8 +100,7 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "its new depot would not ask the old one")]
-    fn known_issue_a_move_that_the_upgrade_to_0_4_forgot_stays_forgotten() {
+    fn a_move_that_the_upgrade_to_0_4_forgot_gets_its_stays() {
         let fleet = |depot: &str| Fleet {
             hubs: vec![FleetHub { name: "h".into(), address: None }],
             depots: ["old", "new"].map(|name| FleetDepot { name: name.into(), hub: "h".into(), labels: vec![] }).into(),

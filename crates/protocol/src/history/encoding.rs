@@ -3,6 +3,8 @@
 //! Roots that go back to release 0.4.0 stop at the first entry that they cannot decode, but ignore bytes after an entry's end. So an act
 //! that they do not know follows a revocation of nothing, and they go on to the changes after it. A change that they would make
 //! otherwise follows a kind of act that does not exist, so that they stop there.
+//!
+//! Release 0.5.0 reads the act after such a revocation, and ignores what follows that. So an act that it does not know follows two.
 
 use tiertrack_query::{Time, Version};
 
@@ -10,8 +12,14 @@ use super::{Act, Entry, Revocations};
 
 /// In the place of an act's kind.
 const RESTS_ON_EDITION: u8 = 127;
+/// Those that release 0.5.0 has end with [`Act::Paged`].
+const KINDS_OF_RELEASE_0_5: u8 = 22;
 
 impl Act {
+    fn is_known_to_release_0_5(&self) -> bool {
+        postcard::to_stdvec(self).expect("an act can be serialised")[0] < KINDS_OF_RELEASE_0_5
+    }
+
     /// A later kind that makes a version of the catalog cannot be passed over, since every change after it rests on that.
     fn is_passed_over_by_release_0_4(&self) -> bool {
         use Act::{CreateToken, Join, LetGo, Released, RevokeAgain, RevokeCertificate, RevokeToken};
@@ -24,14 +32,20 @@ impl Act {
 impl Entry {
     /// Whether that release cannot decode it.
     pub fn stops_release_0_4(&self) -> bool {
-        self.rests_on_edition || matches!(self.act, Act::Revived { .. })
+        self.rests_on_edition || matches!(self.act, Act::Revived { .. }) || self.stops_release_0_5()
+    }
+
+    pub fn stops_release_0_5(&self) -> bool {
+        self.act.changes_catalog() && !self.act.is_known_to_release_0_5()
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let Entry { version, time, who, branch, act, rests_on_edition } = self;
+        let nothing = &Act::RevokeAgain(Revocations::default());
         let bytes = match act.is_passed_over_by_release_0_4() {
             _ if *rests_on_edition => postcard::to_stdvec(&(version, time, who, branch, RESTS_ON_EDITION, act)),
-            true => postcard::to_stdvec(&(version, time, who, branch, Act::RevokeAgain(Revocations::default()), act)),
+            true if act.is_known_to_release_0_5() => postcard::to_stdvec(&(version, time, who, branch, nothing, act)),
+            true => postcard::to_stdvec(&(version, time, who, branch, nothing, nothing, act)),
             false => postcard::to_stdvec(self),
         };
         bytes.expect("an entry can be serialised")
@@ -50,11 +64,10 @@ impl Entry {
                 rests_on_edition: true,
             });
         }
-        match postcard::take_from_bytes::<Entry>(bytes).ok()? {
-            (entry @ Entry { act: Act::RevokeAgain(_), .. }, rest @ [_, ..]) => {
-                Some(Entry { act: postcard::from_bytes(rest).ok()?, ..entry })
-            }
-            (entry, _) => Some(entry),
+        let (mut entry, mut rest) = postcard::take_from_bytes::<Entry>(bytes).ok()?;
+        while matches!(entry.act, Act::RevokeAgain(_)) && !rest.is_empty() {
+            (entry.act, rest) = postcard::take_from_bytes(rest).ok()?;
         }
+        Some(entry)
     }
 }

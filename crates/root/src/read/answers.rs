@@ -426,7 +426,8 @@ impl<'a> View<'a> {
             values: values(query, readout),
             settled,
             superseded: readout.is_superseded,
-            no_readings: no_readings && !is_in_doubt && settled && readout.has_number(),
+            no_readings: Some(no_readings && !is_in_doubt && settled && readout.has_number())
+                .filter(|&is_so| !is_so || window_end > snapshot.first_release_to),
             certain: None,
             held: held.is_some(),
             covered_to: (0..Time::MAX).contains(&summary.time).then_some(summary.time),

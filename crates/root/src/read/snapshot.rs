@@ -63,6 +63,7 @@ pub struct ReadSnapshot {
     pub(super) time: Time,
     /// A window that ends after this is still open, even if logs that are ahead are covered past it. It never moves back.
     pub(super) latest_end: Time,
+    pub(super) first_release_to: Option<Time>,
     pub(super) catalog: Shared<Catalog>,
     pub(super) index: Shared<Index>,
     pub(super) timeline: Shared<Timeline>,
@@ -178,6 +179,7 @@ impl Reader {
         sources.throttled = state.throttled_hubs(&sources);
         Ok(ReadSnapshot {
             time,
+            first_release_to: state.first_release_to(),
             latest_end: state.ended_to.max(time) + tiertrack_protocol::timing::CLOCKS_AGREE,
             catalog: state.catalog.clone(),
             index: state.index.clone(),

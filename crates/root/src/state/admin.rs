@@ -20,6 +20,8 @@ impl State {
             }
             Change::Maintain(change) => self.maintain(who, time, change),
             Change::Maintenance(change) => self.change_maintenance(who, time, change),
+            Change::NoGoingBack => self.give_up_way_back(who, time),
+            Change::BelieveUnsignedTo(to) => self.believe_unsigned(who, time, to),
             Change::CallItARestore => self.call_it_a_restore(who, time),
             Change::AcceptClock { root } => self.accept_clock(who, time, root),
             Change::SettlePending { depot, action, chosen } => {
@@ -49,6 +51,9 @@ impl State {
             let entry = self.entry(who, time, act);
             let diff =
                 if diff.is_some() { diff } else { entry.apply_to(&mut self.catalog).map_err(Outcome::Refused)? };
+            if self.catalog.version != before.version && self.would_bar_way_back(&entry) {
+                return Err(Outcome::MayGoBack);
+            }
             Ok((self.enact(&entry, diff), entry))
         });
         match made {

@@ -76,6 +76,7 @@ impl State {
         state.fill_ledger(ledger, last_ran);
         (0..state.depots.len()).for_each(|depot| state.hold_forgotten_windows(depot as _, 0));
         state.note_earlier_moves(&Default::default());
+        state.note_first_release();
         state.begin_history();
         state.publish();
         state.rederived()
@@ -121,8 +122,7 @@ mod tests {
 
     /// These are the parts that release 0.1.0 has for a cold reading in the first minute: a cursor past it, and nothing in the ledger.
     #[test]
-    #[should_panic(expected = "it says that no sensor read")]
-    fn known_issue_a_zero_from_the_first_release_says_that_no_sensor_read() {
+    fn a_zero_from_the_first_release_does_not_say_whether_any_sensor_read() {
         let fleet = Fleet {
             hubs: vec![FleetHub { name: "h".into(), address: None }],
             depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
@@ -150,6 +150,7 @@ mod tests {
         let answers = Reader::default().snapshot(&state, &all, cursor.time, &[]).unwrap().answers();
         let row = &answers.answers[0].rows[0];
         assert_eq!((row.window, row.value, row.settled), (Some(0), Some(0.0), true));
-        assert!(!row.no_readings, "it says that no sensor read");
+        assert_eq!(row.no_readings, None);
+        assert!(serde_json::to_string(row).unwrap().contains(r#""no_readings":null"#));
     }
 }

@@ -18,5 +18,9 @@ impl State {
     /// Call once for a state of any earlier release, from a backup or a folder, when all else has been done to it.
     pub fn end_release_0_5(&mut self) {
         self.is_as_release_0_5 = false;
+        let (now, depots) = (self.ticked_at.unwrap_or(0), &self.depots);
+        if self.catalog.note_forgotten_moves(|left| depots[left as usize].reported.cursor.newest.max(now)) {
+            *self = std::mem::take(self).rederived();
+        }
     }
 }

@@ -101,10 +101,13 @@ impl State {
             ..State::default()
         };
         self.gathering.abandoned = Some(old.history.own.head().first);
-        let Beginning { catalog, fleets, tokens, revocations } = *beginning;
+        let Beginning { mut catalog, fleets, tokens, revocations } = *beginning;
         tokens.into_iter().for_each(|(name, token, time)| self.access.add_token(name, token, time));
         self.recall_joins(&revocations.joins);
         self.access.revoke(revocations);
+        if !self.is_as_release_0_5 {
+            catalog.note_forgotten_moves(|_| fleets.values().copied().fold(first.time, Time::max));
+        }
         self.timeline.fleets = fleets;
         let time = old.founded_at.unwrap_or(first.time);
         self.begin_with(catalog, time);
@@ -200,13 +203,20 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "its copies need a signature")]
-    fn known_issue_roots_that_are_founded_anew_on_a_history_of_0_4_disown_its_copies() {
-        let of_this_release = unsigned_to_if_founded_anew(&founded_with_two_hubs(1));
-        assert_eq!(of_this_release, None, "a hub's forgeries would pass");
+    fn roots_that_are_founded_anew_on_a_history_of_0_4_believe_its_copies_only_on_an_operators_word() {
         let mut old = State::default();
         old.act_as_release_0_4();
-        assert!(unsigned_to_if_founded_anew(&found_with_two_hubs(old, 1)).is_some(), "its copies need a signature");
+        let (old, mut of_this_release) = (found_with_two_hubs(old, 1), founded_with_two_hubs(1));
+        assert!(old.history().head() == of_this_release.history().head(), "the two could be told apart");
+        assert_eq!(unsigned_to_if_founded_anew(&old), None, "a hub's forgeries would pass");
+
+        let mut believe =
+            |to| of_this_release.administer("operator".into(), 9000, crate::Change::BelieveUnsignedTo(to));
+        assert!(matches!([5000, 100_000_000].map(&mut believe), [crate::Outcome::Done, crate::Outcome::Refused(_)]));
+        assert_eq!(of_this_release.warrant(0, None).unwrap().terms.unsigned_to.clone().unwrap().at("d"), 5000);
+        of_this_release.depots[0].reported.cursor.time = 4000;
+        of_this_release.tend_hubs(tiertrack_protocol::timing::TICK);
+        assert_eq!(unsigned_to_if_founded_anew(&of_this_release), Some(5000));
     }
 
     #[test]

@@ -10,7 +10,7 @@
 //! | Whether an operator's change is safe to make | `vetting` |
 //! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
-//! | A state that was made from an earlier release's | `assembly`, `earlier`, `last_reports`, `timed_rules` |
+//! | A state that was made from an earlier release's | `assembly`, `earlier`, `last_reports`, `timed_rules`, `unsigned`, `upgrade` |
 //! | What spares a command from looking at the whole fleet | `depots`, `holders`, `paged`, and the tests in `costs`, which count `work` |
 //! | What holds between any two commands | `invariants` |
 //!
@@ -82,6 +82,7 @@ mod throttled;
 mod timed_rules;
 pub(super) mod timeline;
 mod unsigned;
+pub(super) mod upgrade;
 mod vetting;
 mod warrants;
 pub(super) mod witnesses;
@@ -154,6 +155,8 @@ pub struct State {
     /// Those two are not in the history yet.
     #[serde(default)]
     has_unrecorded_upgrade: bool,
+    #[serde(default)]
+    upgrade: upgrade::Upgrade,
     pub(super) horizon: Horizon,
     /// Windows have ended up to here. It never goes back, and gives up a lead from a wrong clock as fast as a depot's log does.
     pub(super) ended_to: Time,
@@ -309,6 +312,7 @@ impl State {
             timed_ends: self.timed_ends.clone(),
             claims: self.claims.clone(),
             unsigned_ahead: self.unsigned_ahead.clone(),
+            upgrade: self.upgrade.clone(),
             history: self.history.clone(),
             gathering: self.gathering.clone(),
             founding_parts: self.founding_parts.clone(),

@@ -89,6 +89,7 @@ impl State {
             self.record_fleet_shown(member.depot, before, &member.excursions);
             self.take_excursions(member.depot, before, &member.excursions);
             self.drop_staged(member.depot);
+            self.hear_after_upgrade(member.depot);
             if member.cursor.released > before.released {
                 self.record_release(member.depot);
             }

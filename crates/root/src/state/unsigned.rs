@@ -3,11 +3,13 @@
 
 use std::collections::BTreeMap;
 
+use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::authorship::Unsigned;
 use tiertrack_protocol::history::Act;
-use tiertrack_query::{Millis, Time};
+use tiertrack_query::{DepotId, Millis, Problems, Time, rfc3339};
 
 use super::State;
+use crate::Outcome;
 
 /// Hubs of the earlier release may take reports for a while after the roots' data has been converted.
 const UPGRADE_TAKES: Millis = 86_400_000;
@@ -23,6 +25,35 @@ impl State {
         self.unsigned_ahead = ahead.map(|(entry, time)| (entry.name.clone(), time + UPGRADE_TAKES)).collect();
         self.unsigned_to = Some(now + UPGRADE_TAKES);
         self.has_unrecorded_upgrade = true;
+    }
+
+    /// Believes a depot's copies as far as its log is ahead. Returns `false` while its cursor is too old to show that.
+    pub(super) fn allow_unsigned_lead(&mut self, depot: DepotId) -> bool {
+        let (time, now) = (self.cursor(depot).time, self.ticked_at.unwrap_or(0));
+        let name = self.catalog.depots[depot as usize].name.clone();
+        if time > now + USUAL_LEAD && self.unsigned().is_some_and(|it| it.at(&name) < time + UPGRADE_TAKES) {
+            self.unsigned_ahead.insert(name, time + UPGRADE_TAKES);
+            self.has_unrecorded_upgrade = true;
+        }
+        time >= now - USUAL_LEAD
+    }
+
+    /// Roots that are founded anew on a history of release 0.4.0 cannot tell it from a later one's, so an operator must say.
+    pub(super) fn believe_unsigned(&mut self, who: String, time: Time, to: Time) -> Outcome {
+        if to > time + UPGRADE_TAKES {
+            return Outcome::Refused(Problems(vec![
+                "that is over a day from now; give the time of the upgrade".into(),
+            ]));
+        }
+        if Some(to) > self.unsigned_to {
+            (self.unsigned_to, self.has_unrecorded_upgrade) = (Some(to), true);
+            self.access.record(AuditEntry {
+                time,
+                who,
+                what: format!("believed unsigned copies up to {}", rfc3339(to)),
+            });
+        }
+        Outcome::Done
     }
 
     /// Call once the history is whole. Roots that are founded anew have nothing else to learn it from.

@@ -12,7 +12,7 @@ use crate::daemon::root::{self, backup};
 #[derive(clap::Args, Debug)]
 pub struct Args {
     /// A backup, a stopped node's data folder, or the data folder of `tiertrack up`.
-    #[arg(required_unless_present = "call_it_a_restore")]
+    #[arg(required_unless_present_any = ["call_it_a_restore", "no_going_back", "believe_unsigned_to"])]
     path: Option<PathBuf>,
     /// For a backup: the root to found the group with. Stop every root first, and empty their data folders.
     #[arg(long, requires_all = ["data", "tls"])]
@@ -30,12 +30,21 @@ pub struct Args {
     /// Let coverage move back to a root's last snapshot, and wait for no depot. With no PATH, end the wait of running roots, after a restore too.
     #[arg(long)]
     call_it_a_restore: bool,
+    // Lets every change be made before any depot has reported. Off because going back would then lose such a change, and all later
+    // ones. Turn it on when you will not go back. See journal/bugs/going-back-loses-changes.md.
+    /// Tell running roots to take changes that the release before the upgrade could not read.
+    #[arg(long, conflicts_with = "path")]
+    no_going_back: bool,
+    /// Tell running roots that were founded anew on a history of 0.4.0 to ask for no signature on what was logged by this time.
+    #[arg(long, value_name = "TIME", value_parser = crate::utc::parse, conflicts_with = "path")]
+    believe_unsigned_to: Option<tiertrack_query::Time>,
     #[command(flatten)]
     client: ClientArgs,
 }
 
-pub fn run(Args { path, name, data, tls, tokens, client, call_it_a_restore }: Args) -> anyhow::Result<()> {
-    let Some(path) = path else { return stop_waiting(&client) };
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let Some(path) = args.path.clone() else { return tell_running_roots(&args) };
+    let Args { name, data, tls, tokens, call_it_a_restore, .. } = args;
     let is_folder = path.metadata().with_context(|| format!("cannot read {}", path.display()))?.is_dir();
     match (is_folder, name.zip(data).zip(tls)) {
         (false, Some(((name, data), tls))) => backup::restore(backup::RestoreArgs {
@@ -51,6 +60,18 @@ pub fn run(Args { path, name, data, tls, tokens, client, call_it_a_restore }: Ar
         (true, Some(_)) => bail!("a folder is converted where it is, so leave out --name, --data and --tls"),
         (true, None) => convert_folder(&path, call_it_a_restore),
     }
+}
+
+fn tell_running_roots(args: &Args) -> anyhow::Result<()> {
+    if args.no_going_back {
+        args.client.connect()?.post("/api/v1/migration/no-going-back", &serde_json::json!({}))?;
+        println!("the roots take every change, so do not go back to the earlier release");
+    }
+    if let Some(to) = args.believe_unsigned_to {
+        args.client.connect()?.post("/api/v1/migration/unsigned", &serde_json::json!({ "to": to }))?;
+        println!("what was logged by {} needs no signature", crate::utc::rfc3339(to));
+    }
+    if args.call_it_a_restore { stop_waiting(&args.client) } else { Ok(()) }
 }
 
 fn stop_waiting(client: &ClientArgs) -> anyhow::Result<()> {

@@ -144,16 +144,3 @@ fn known_issue_a_lone_root_with_an_old_copy_of_its_own_history_does_not_await_a_
     assert!(whole);
     assert!(old, "it is not awaited");
 }
-
-/// The backup is of release 0.4.0, which signed nothing. The depot's first report shows its log to be three days ahead.
-#[test]
-#[should_panic(expected = "its own copies need a signature")]
-fn known_issue_an_upgrade_disowns_the_copies_of_a_log_that_went_ahead_after_the_backup() {
-    let (mut state, three_days) = (restored(&founded()), 3 * 86_400_000);
-    state.allow_unsigned_copies(5000);
-    state.give_up_on_hubs("admin".into(), 5000, vec!["h".into()]);
-    let cursor = &mut state.depots[0].reported.cursor;
-    (cursor.time, cursor.is_restored) = (three_days, false);
-    state.tend_hubs(tiertrack_protocol::timing::TICK);
-    assert!(state.unsigned().unwrap().at("d") >= three_days, "its own copies need a signature");
-}

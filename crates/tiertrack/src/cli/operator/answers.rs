@@ -112,7 +112,7 @@ fn state(answer: &Answer, row: &Row, time: i64) -> String {
         row.window.map(|_| if row.settled { "settled" } else { unsettled }.into()),
         answer.partial_since(row).map(partial),
         row.superseded.then(|| "SUPERSEDED".into()),
-        row.no_readings.then(|| "NO READINGS".into()),
+        (row.no_readings == Some(true)).then(|| "NO READINGS".into()),
         row.certain.map(|certain| if certain { "certain" } else { "possible" }.into()),
         (!row.lacks.is_empty()).then(|| format!("LACKS {}", row.lacks.join(" "))),
     ];

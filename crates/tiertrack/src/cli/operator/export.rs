@@ -90,7 +90,7 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
     let progress = ProgressBar::new((end - start).max(0).cast_unsigned()).with_finish(ProgressFinish::AndClear);
     progress.set_style(ProgressStyle::with_template("{wide_bar} {percent}%")?);
     let (mut written, mut unsettled, mut reached) = (0, 0, start.min(end - 1));
-    let (mut oldest, mut is_exact) = (None, true);
+    let (mut oldest, mut is_exact, mut last_in_doubt) = (None, true, None);
     while reached < end {
         reached = end.min(reached + page);
         let (_, answer) = fetch(&format!("&from={from}&to={}", reached - 1))?;
@@ -100,6 +100,7 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
         oldest = oldest.or(answer.rows.first().and_then(|row| row.window));
         let (settled, rest): (Vec<Row>, Vec<Row>) = answer.rows.into_iter().partition(|row| row.settled);
         is_exact &= settled.iter().flat_map(|row| row.numbers(&recent.aliases)).all(|(_, it)| it.low == it.high);
+        last_in_doubt = settled.iter().rfind(|row| row.no_readings.is_none()).map_or(last_in_doubt, |row| row.window);
         (written, unsettled) = (written + settled.len(), unsettled + rest.len());
         progress.suspend(|| {
             settled.into_iter().try_for_each(|row| csv.write_record(record(&row, &recent.aliases, every)))
@@ -109,6 +110,9 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
     drop(progress);
     csv.flush()?;
     eprintln!("Wrote {written} settled rows. Left out {unsettled} rows of ended windows that have not settled.");
+    if let Some(window) = last_in_doubt.map(rfc3339) {
+        eprintln!("A zero up to the window of {window} may mean that no sensor read. Release 0.1.0 did not keep that.");
+    }
     if !is_exact {
         eprintln!(
             "A percentile is not exact, and an mkt is so only to 0.01. Each value is within the query's bound, {}, of the truth.",
@@ -140,7 +144,7 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
 fn record(row: &Row, aliases: &[String], every: Millis) -> Vec<String> {
     let times = row.window.into_iter().flat_map(|start| [start, row.window_end.unwrap_or(start + every)]).map(rfc3339);
     // A zero for a window with no readings would look like compliance.
-    let values = row.numbers(aliases).map(|(_, it)| it.value.filter(|_| !row.no_readings));
+    let values = row.numbers(aliases).map(|(_, it)| it.value.filter(|_| row.no_readings != Some(true)));
     let values = values.map(|value| value.map(|value| value.to_string()).unwrap_or_default());
     let text = |text: &String| sheet::text(text).into_owned();
     times.chain(row.group.values().map(text)).chain(values).chain([text(&row.lacks.join(" "))]).collect()

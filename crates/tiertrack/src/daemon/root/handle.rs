@@ -216,6 +216,10 @@ impl Root {
                  some: {}. Connect them, or name any that is gone for good with `tiertrack catalog give-up`",
                 hubs.join(", ")
             ))),
+            Outcome::MayGoBack => Err(ApiError::unavailable(
+                "the release before the upgrade could not read this change, so going back to it would lose this and every later one. \
+                 Wait until a depot has reported, or run `tiertrack migrate --no-going-back`",
+            )),
             outcome => Ok(outcome),
         }
     }

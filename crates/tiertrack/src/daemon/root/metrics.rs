@@ -118,7 +118,9 @@ fn rows(out: &mut DescriptorEncoder, of_queries: &[Answer], answers: &Answers) -
         gauge(out, name, help, rows.iter().filter_map(|(labels, row)| Some((labels.clone(), value(row)?))))
     };
     each("answer_settled", "Whether the window is final and exact", &|row| row.window.map(|_| row.settled.into()))?;
-    each("answer_no_readings", "It is zero because no sensor read", &|row| row.no_readings.then_some(1.0))?;
+    each("answer_no_readings", "It is zero because no sensor read", &|row| {
+        (row.no_readings == Some(true)).then_some(1.0)
+    })?;
     each("answer_stale_sources", "Contributing depots that are not current", &|row| Some(row.stale_sources.into()))?;
     each("answer_age_seconds", "How far behind the row's coverage is", &|row| age(answers, row.covered_to))?;
     let since = |it: &Answer| Some((vec![label("query", &it.query)], it.since? as f64 / 1000.0));

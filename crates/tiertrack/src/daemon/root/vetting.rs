@@ -81,6 +81,8 @@ impl Root {
             | Change::RevokeCertificate { .. }
             | Change::RevokeAgain(_)
             | Change::CallItARestore
+            | Change::NoGoingBack
+            | Change::BelieveUnsignedTo(_)
             | Change::GiveUpOnHubs(_)
             | Change::AcceptClock { .. }
             | Change::SettlePending { .. }

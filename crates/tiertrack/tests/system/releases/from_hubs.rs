@@ -64,3 +64,25 @@ fn the_hubs_histories_roll_an_early_backup_forward() {
         assert_eq!(dropped, 404);
     }
 }
+
+#[test]
+fn an_operator_can_give_up_going_back_to_0_4_and_believe_more_of_its_copies() {
+    let mut upgrade = Upgrade::of(&samples_with_copies()[0]);
+    upgrade.start(&[&ROOTS[..], &HUBS].concat());
+    let network = &upgrade.network;
+    let mappings = network.path("fleet/mappings.toml");
+    fs::write(&mappings, fs::read_to_string(&mappings).unwrap() + "[lora]\npreset = 'the-things-stack'\n").unwrap();
+    let apply = || network.cli("r1", &["fleet", "apply", "fleet", "--yes"]);
+    until("the change is refused for that reason", || {
+        let output = apply();
+        assert!(!output.status.success(), "release 0.4.0 would stop at it");
+        String::from_utf8_lossy(&output.stderr).contains("--no-going-back")
+    });
+    succeeded(network.cli("r1", &["migrate", "--no-going-back"]));
+    succeeded(apply());
+
+    let unsigned_to = || network.api("r1").get("/api/v1/status").unwrap()["unsigned_to"].as_i64().unwrap();
+    let later = unsigned_to() + 1000;
+    succeeded(network.cli("r1", &["migrate", "--believe-unsigned-to", &later.to_string()]));
+    assert_eq!(unsigned_to(), later);
+}

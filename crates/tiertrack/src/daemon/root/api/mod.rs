@@ -20,6 +20,7 @@ mod queries;
 pub(crate) mod rules;
 mod sensors;
 mod sources;
+mod upgrade;
 
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::State;
@@ -100,6 +101,8 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(operations::status))
         .routes(routes!(operations::backup))
         .routes(routes!(migration::call_it_a_restore))
+        .routes(routes!(upgrade::no_going_back))
+        .routes(routes!(upgrade::believe_unsigned))
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);

@@ -39,7 +39,8 @@ impl Sheet {
                 fields.extend(self.labels.iter().map(|name| row.group.get(name).cloned().unwrap_or_default()));
                 fields.push(alias.into());
                 fields.extend([value, low, high].map(|number| number.map(|it| it.to_string()).unwrap_or_default()));
-                fields.extend([row.settled.to_string(), row.no_readings.to_string(), covered_to]);
+                let no_readings = row.no_readings.map(|it| it.to_string()).unwrap_or_default();
+                fields.extend([row.settled.to_string(), no_readings, covered_to]);
                 fields.extend([row.stale_sources.to_string(), since, row.lacks.join(" ")]);
                 write(fields);
             }

@@ -1,0 +1,157 @@
+//! What an upgrade leaves to be remembered: whether the operator may still go back, and what the earlier release did not keep.
+//!
+//! Roots that go back get later changes from the hubs' history, as far as they can read it. So no entry that would stop them is made
+//! while that way is open. It closes with the first report, since a depot that has reported has converted its folder for good.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_protocol::answers::AuditEntry;
+use tiertrack_protocol::history::Entry;
+use tiertrack_query::{DepotId, Time};
+
+use super::State;
+use crate::Outcome;
+
+/// A release that had a history, and so can take later changes from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WayBack {
+    To0_4,
+    To0_5,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Upgrade {
+    way_back: Option<WayBack>,
+    /// Their logs may have gone ahead, unsigned, since the backup.
+    unheard: BTreeSet<DepotId>,
+    /// Release 0.1.0 had covered no depot past this. It did not keep whether any sensor read in a window.
+    first_release_to: Option<Time>,
+}
+
+impl State {
+    /// Call for a state that has just been converted from that release's.
+    pub fn keep_way_back(&mut self, way_back: WayBack) {
+        self.upgrade.way_back = Some(way_back);
+    }
+
+    pub(super) fn would_bar_way_back(&self, entry: &Entry) -> bool {
+        self.upgrade.way_back.filter(|_| !self.is_as_release_0_5).is_some_and(|way_back| match way_back {
+            WayBack::To0_4 => entry.stops_release_0_4(),
+            WayBack::To0_5 => entry.stops_release_0_5(),
+        })
+    }
+
+    pub(super) fn give_up_way_back(&mut self, who: String, time: Time) -> Outcome {
+        if self.upgrade.way_back.take().is_some() {
+            self.access.record(AuditEntry { time, who, what: "gave up going back to the earlier release".into() });
+        }
+        Outcome::Done
+    }
+
+    /// Call for a backup of a release that signed nothing, which may have run on for long afterwards.
+    pub fn expect_unsigned_leads(&mut self) {
+        self.upgrade.unheard = self.catalog.depot_ids().into_iter().collect();
+    }
+
+    /// Call for each depot in a report, once its cursor has moved.
+    pub(super) fn hear_after_upgrade(&mut self, depot: DepotId) {
+        self.upgrade.way_back = None;
+        if self.upgrade.unheard.contains(&depot) && self.allow_unsigned_lead(depot) {
+            self.upgrade.unheard.remove(&depot);
+        }
+    }
+
+    pub(super) fn note_first_release(&mut self) {
+        self.upgrade.first_release_to = self.depots.iter().filter_map(|it| it.reported.cursor.covered_to()).max();
+    }
+
+    pub(crate) fn first_release_to(&self) -> Option<Time> {
+        self.upgrade.first_release_to
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor};
+
+    use super::*;
+    use crate::{Change, Command};
+
+    const DAY: Time = 86_400_000;
+
+    fn fleet(column: &str) -> Fleet {
+        Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: vec![] }],
+            sensor_labels: vec![column.into()],
+            sensors: vec![FleetSensor { name: "s".into(), depot: "d".into(), labels: vec!["acme".into()] }],
+            ..Fleet::default()
+        }
+    }
+
+    fn founded() -> State {
+        let (catalog, mut state) = (Catalog::found(&fleet("client"), &[].into()).unwrap().into(), State::default());
+        state.apply(Command::Found { catalog, tuning: Default::default(), admin: [0; 32], time: 0 });
+        state
+    }
+
+    fn change(state: &mut State, change: Change) -> Outcome {
+        state.apply(Command::Admin { who: "operator".into(), time: 5000, change }).outcome
+    }
+
+    #[test]
+    fn a_change_that_the_last_release_cannot_read_waits_until_nobody_can_go_back() {
+        let closings: [fn(&mut State); 2] = [|it| it.hear_after_upgrade(0), |it| drop(change(it, Change::NoGoingBack))];
+        for close in closings {
+            let (mut state, rename) = (founded(), Change::ApplyFleet(fleet("customer").into()));
+            state.keep_way_back(WayBack::To0_4);
+            let before = (state.catalog.version, state.history().head());
+            assert_eq!(change(&mut state, rename.clone()), Outcome::MayGoBack);
+            assert_eq!((state.catalog.version, state.history().head()), before);
+
+            let mut readable = fleet("client");
+            readable.hubs[0].address = Some("h:7000".into());
+            assert!(matches!(change(&mut state, Change::ApplyFleet(readable.into())), Outcome::Fleet(_)));
+            close(&mut state);
+            assert!(matches!(change(&mut state, rename), Outcome::Fleet(_)));
+        }
+    }
+
+    #[test]
+    fn release_0_5_can_read_a_renamed_column() {
+        let mut state = founded();
+        state.keep_way_back(WayBack::To0_5);
+        assert!(matches!(change(&mut state, Change::ApplyFleet(fleet("customer").into())), Outcome::Fleet(_)));
+    }
+
+    /// How far a depot's copies need no signature, after an upgrade at time zero and reports that have these cursors at these times.
+    fn unsigned_to_after(reports: &[(Time, Time)]) -> Time {
+        let mut state = founded();
+        state.allow_unsigned_copies(0);
+        state.expect_unsigned_leads();
+        for &(cursor, now) in reports {
+            (state.depots[0].reported.cursor.time, state.ticked_at) = (cursor, Some(now));
+            state.hear_after_upgrade(0);
+        }
+        state.unsigned().unwrap().at("d")
+    }
+
+    #[test]
+    fn an_upgrade_believes_the_copies_of_a_log_that_went_ahead_after_the_backup() {
+        assert_eq!(unsigned_to_after(&[(3 * DAY, 5000)]), 4 * DAY);
+        assert_eq!(unsigned_to_after(&[(-DAY, 5000), (3 * DAY, 6000), (9 * DAY, 7000)]), 4 * DAY);
+    }
+
+    /// It was three days ahead at the upgrade, and switched off for nine.
+    #[test]
+    #[should_panic(expected = "its own copies need a signature")]
+    fn known_issue_an_upgrade_disowns_the_copies_of_a_log_that_was_ahead_and_is_no_longer() {
+        assert!(unsigned_to_after(&[(9 * DAY, 9 * DAY)]) >= 3 * DAY, "its own copies need a signature");
+    }
+
+    #[test]
+    fn a_later_lead_spares_no_depot_from_signing() {
+        assert_eq!(unsigned_to_after(&[(5000, 5000), (3 * DAY, 6000)]), DAY);
+    }
+}
