@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use reqwest::header::DATE;
 use reqwest::redirect::{Attempt, Policy};
 use reqwest::{Response, StatusCode, Url};
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use tiertrack_query::{Millis, Time};
 use tiertrack_root::{
@@ -43,6 +44,7 @@ const DROPPING: &str =
     "it accepts alerts and drops them, for being past a limit such as --alerts.per-alertname-limit; raise that";
 const FAILING: &str = "some of its notifications have been failing for hours, so alerts that are over go on firing; mend or \
     remove the receiver that its log names";
+const STAND_IN: &str = "something else answers in its place, such as a proxy's own page; see that it is running";
 const ALERTS_PATH: &str = "/api/v2/alerts";
 const MOST_REDIRECTS: usize = 10;
 const ALERTS_A_REQUEST: usize = 500;
@@ -60,6 +62,15 @@ pub struct Alertmanager {
     /// Forgotten whenever a request fails.
     contact: Arc<Mutex<Option<Contact>>>,
     muting: Arc<Mutex<Arc<Muting>>>,
+    status: Arc<Mutex<StatusSeen>>,
+}
+
+/// What its address has given for `GET /api/v2/status`.
+#[derive(Debug, Default)]
+struct StatusSeen {
+    was_real: bool,
+    /// It has been real, and the last was a success that is no status. So any other success may be the same.
+    is_faked: bool,
 }
 
 /// Any other redirect turns a POST into a GET, or leads to a page for signing in, and its 200 would pass for a delivery.
@@ -75,10 +86,14 @@ fn explain(error: &anyhow::Error) -> String {
     if text.contains("UnknownIssuer") { text + "; give the roots its authority with --alertmanager-ca" } else { text }
 }
 
-fn check_taken(reply: reqwest::Result<Response>) -> anyhow::Result<()> {
+/// Alertmanager's own reply is empty, and those of its kin are JSON. A proxy may give a page of its own with the same status.
+async fn check_taken(reply: Response) -> anyhow::Result<()> {
     // The URL may hold a password.
-    let status = reply.and_then(Response::error_for_status).map_err(reqwest::Error::without_url)?.status();
+    let reply = reply.error_for_status().map_err(reqwest::Error::without_url)?;
+    let status = reply.status();
     anyhow::ensure!(status.is_success(), "it answers {status}; give --alertmanager the address that takes the alerts");
+    let body = reply.bytes().await.map_err(reqwest::Error::without_url)?;
+    anyhow::ensure!(body.trim_ascii().is_empty() || serde_json::from_slice::<IgnoredAny>(&body).is_ok(), STAND_IN);
     Ok(())
 }
 
@@ -89,7 +104,7 @@ impl Alertmanager {
         let name = format!("{host}:{port}{}", url.path().trim_end_matches(ALERTS_PATH));
         let redirects = Policy::custom(|it| if is_the_same_request(&it) { it.follow() } else { it.stop() });
         let client = client.timeout(TIMEOUT).redirect(redirects).build()?;
-        Ok(Alertmanager { name, url, client, contact: Arc::default(), muting: Arc::default() })
+        Ok(Alertmanager { name, url, client, contact: Arc::default(), muting: Arc::default(), status: Arc::default() })
     }
 
     /// Keeps it up to date while this root leads, and tells it when this root cannot know the alarms.
@@ -224,7 +239,11 @@ impl Alertmanager {
             let date = reply.headers().get(DATE).and_then(|it| httpdate::parse_http_date(it.to_str().ok()?).ok());
             let time = date.and_then(|it| it.duration_since(UNIX_EPOCH).ok()).map_or(now, |it| it.as_millis() as Time);
             // A proxy may let only alerts through.
-            anyhow::Ok((time, reply.json().await.unwrap_or_default()))
+            let (is_success, status) = (reply.status().is_success(), reply.json::<Value>().await.unwrap_or_default());
+            let (is_real, mut seen) = (status["config"].is_object(), self.status.lock());
+            *seen =
+                StatusSeen { was_real: seen.was_real || is_real, is_faked: seen.was_real && is_success && !is_real };
+            anyhow::Ok((time, status))
         };
         let count = async {
             let reply = self.client.get(self.url.join("../../metrics").ok()?).send().await.ok()?;
@@ -242,12 +261,17 @@ impl Alertmanager {
     pub(super) async fn post(&self, alerts: &[Value]) -> anyhow::Result<()> {
         let mut outcome = Ok(());
         for batch in alerts.chunks(ALERTS_A_REQUEST).chain(alerts.is_empty().then_some(alerts)) {
-            let reply = self.client.post(self.url.clone()).json(batch).send().await;
-            let is_lost = reply.is_err();
-            outcome = outcome.and(check_taken(reply));
-            if is_lost {
-                break;
+            match self.client.post(self.url.clone()).json(batch).send().await {
+                Ok(reply) => outcome = outcome.and(check_taken(reply).await),
+                Err(lost) => {
+                    outcome = outcome.and(Err(lost.without_url().into()));
+                    break;
+                }
             }
+        }
+        // The alerts are sent all the same, in case it is only the status that a proxy has begun to hide.
+        if self.status.lock().is_faked {
+            outcome = outcome.and(Err(anyhow::anyhow!(STAND_IN)));
         }
         outcome.inspect_err(|_| *self.contact.lock() = None)
     }
@@ -468,6 +492,34 @@ mod tests {
                     .unwrap();
             tokio::spawn(axum::serve(listener, routes).into_future());
             assert_eq!(alertmanager.post(&[json!({})]).await.is_ok(), is_taken, "{status} to {to}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_proxys_own_reply_is_no_delivery() {
+        for (page, is_told_at_once) in
+            [("<html>Back in a moment</html>", true), ("", false), (r#"{"down": true}"#, false)]
+        {
+            let is_down = Arc::new(Mutex::new(false));
+            let reply = |real: &'static str| {
+                let is_down = is_down.clone();
+                any(async move || if *is_down.lock() { page } else { real })
+            };
+            let routes = axum::Router::new().route("/api/v2/status", reply(r#"{"config": {}}"#)).fallback(reply(""));
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("http://{}", listener.local_addr().unwrap());
+            tokio::spawn(axum::serve(listener, routes).into_future());
+            let is_taken = async |alertmanager: &Alertmanager| {
+                *alertmanager.contact.lock() = None;
+                alertmanager.contact(0).await.unwrap();
+                alertmanager.post(&[json!({})]).await.is_ok()
+            };
+            let [old, new] = [(); 2].map(|()| Alertmanager::new(&url, crate::client::builder()).unwrap());
+            assert!(is_taken(&old).await);
+            *is_down.lock() = true;
+            assert_eq!([is_taken(&old).await, is_taken(&new).await], [false, !is_told_at_once], "{page}");
+            *is_down.lock() = false;
+            assert!(is_taken(&old).await);
         }
     }
 
