@@ -8,7 +8,7 @@
 
 **Fix.** `Catalog::may_match_none` also looks at the first aggregate: for a `CASE` that tests readings and can give NULL, and for a divisor that counts only some.
 
-**[What is left](../../docs/known-issues/wrong/some-null-rows-clear-no-alarm.md).** A `CASE` that gives just 1, then 0, and otherwise NULL looks like a condition that is used as a number, so its null still clears nothing. Nor does one from dividing by a plain `sum(value)` of zero.
+**What is left.** A `CASE` that gives just 1, then 0, and otherwise NULL looks like a condition that is used as a number, so its null still clears nothing. Nor does one from dividing by a plain `sum(value)` of zero.
 [A review](../runs/review-of-alarms.md) showed the first on real processes, and found two more: dividing by a condition, and comparing a `CASE` that has no `ELSE`. No fix has been built for these.
 
 **Cost.** As with a `WHERE`, such a row is well in a window with no readings, if no source is stale.

@@ -1,6 +1,6 @@
 # An alarm on a distinct count or a computed sum waits for its window's end
 
-It is [open](../../docs/known-issues/wrong/an-alarm-on-a-distinct-count-waits-for-its-windows-end.md), and no fix has been tried.
+It is open, and no fix has been tried.
 
 **Found by** an outside test of alarms, on real processes.
 

@@ -12,5 +12,5 @@
 
 **Test.** `a_row_that_slides_for_longer_than_an_alarm_is_remembered_raises_none_again`.
 
-**Cost.** Each round reads the history once for each query that has such a row past its limit. That has not been timed. The history keeps 100,000 alarms, so the breach still [pages again](../../docs/known-issues/wrong/a-breach-of-a-group-that-has-left-pages-again-once-it-is-forgotten.md) after so many others.
+**Cost.** Each round reads the history once for each query that has such a row past its limit. That has not been timed. The history keeps 100,000 alarms, so the breach still pages again after so many others.
 `known_issue_a_breach_of_a_group_that_has_left_pages_again_once_it_is_forgotten` shows that, but not the same after a restore.

@@ -1,6 +1,6 @@
 # A sensor that is brought back pages for its absence
 
-It is [open](../../docs/known-issues/wrong/a-sensor-that-is-brought-back-pages-for-its-absence.md), and no fix has been tried.
+It is open, and no fix has been tried.
 
 **Found by** an outside test of alarms, on real processes.
 

@@ -1,6 +1,6 @@
 # A sliding row's breach was never raised if its last sensor had left
 
-It is fixed for a count or a maximum that is too high, and a minimum that is too low. It is [open for the rest](../../docs/known-issues/wrong/a-sliding-mean-is-not-judged-after-its-last-sensor-has-left.md).
+It is fixed for a count or a maximum that is too high, and a minimum that is too low. It is open for the rest.
 
 **Found by** an outside test of alarms, with a real Alertmanager.
 

@@ -162,6 +162,16 @@ impl Condition {
         }
     }
 
+    pub fn reads_previous(&self) -> bool {
+        match self {
+            Condition::All(parts) | Condition::Any(parts) => parts.iter().any(Condition::reads_previous),
+            Condition::Numbers(predicate) => predicate.reads_previous(),
+            Condition::Limit(column, ..) => *column == Number::Previous,
+            Condition::Computed(expression) => expression.reads_previous(),
+            Condition::Text(..) => false,
+        }
+    }
+
     pub fn has_limits(&self) -> bool {
         match self {
             Condition::All(parts) | Condition::Any(parts) => parts.iter().any(Condition::has_limits),

@@ -48,6 +48,16 @@ impl Expression {
         }
     }
 
+    pub fn reads_previous(&self) -> bool {
+        match self {
+            Expression::Label(_) | Expression::Limit(_) => false,
+            Expression::Test(condition) => condition.reads_previous(),
+            Expression::Apply(op, operands) => {
+                matches!(op, Op::Previous | Op::Elapsed) || operands.iter().any(Expression::reads_previous)
+            }
+        }
+    }
+
     pub fn labels(&self) -> Vec<Label> {
         match self {
             Expression::Label(label) | Expression::Limit(label) => vec![*label],

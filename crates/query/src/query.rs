@@ -8,12 +8,11 @@ use crate::aggregate::Aggregate;
 use crate::bounds::{Bound, Cells, cells};
 use crate::compound::Compound;
 use crate::condition::{Condition, Label};
-use crate::figure::Figure;
 use crate::histogram::Histogram;
 use crate::sql::{self, Parsed, Part, Schema};
 use crate::{
-    Allowance, Estimate, Every, Fold, MAX_GROUPS, Millis, Predicate, Problems, Ranking, Rule, Span, Time, Version,
-    When, Within, Zone,
+    Allowance, Estimate, Every, MAX_GROUPS, Millis, Predicate, Problems, Ranking, Rule, Span, Time, Version, When,
+    Within, Zone,
 };
 
 const DAY: Millis = 86_400_000;
@@ -243,17 +242,6 @@ impl Query {
             return self.aggregate.of_readings(&Vec::from_iter(parts));
         }
         parts.reduce(|a, b| self.rule.fold.merge(a, b))
-    }
-
-    /// How a row's value responds to more readings. A percentile, or what is made from several parts, can move either way, as a mean can.
-    /// Elapsed time only grows, as a count does.
-    pub fn row_fold(&self) -> Fold {
-        match self.aggregate {
-            _ if self.histogram.is_some() => Fold::Mean,
-            _ if self.compound.as_ref().is_some_and(|it| it.figures[0].1 != Figure::Part(0)) => Fold::Mean,
-            Aggregate::Elapsed => Fold::Count,
-            _ => self.aggregate.fold(),
-        }
     }
 
     /// Its windows, if each window has rows of its own.

@@ -3,7 +3,8 @@
 //! If that is past an alarm's limit, missing readings may be the whole cause of a breach. So it is with a count that is below its
 //! limit, and as much with `count(*) / 60`, or with `20 - count(DISTINCT sensor)` above one. It is not so with a mean.
 //!
-//! A null row likewise means that readings are missing, unless the query picks among them and may have picked none.
+//! A null row means that readings are missing only if any one reading would have given it a number. Where that cannot be proved, the null
+//! may be a true answer. To take it for missing readings would leave an alarm standing for good, and hide the next breach.
 
 use std::cmp::Ordering;
 
@@ -12,7 +13,8 @@ use crate::condition::Condition;
 use crate::expression::Expression;
 use crate::figure::Figure;
 use crate::formula::{Op, Operator};
-use crate::{Catalog, Fold, QueryId};
+use crate::predicate::Number;
+use crate::{Catalog, Fold, Predicate, QueryId};
 
 /// A number that goes as `factor` times the `power` of something which falls to zero with the readings.
 #[derive(Clone, Copy)]
@@ -33,33 +35,43 @@ impl Catalog {
         }
     }
 
-    /// Whether a query's first aggregate can be null because no reading passes some condition, though its sensors read.
+    /// Whether a query's first aggregate can be null, though its sensors read.
     pub fn may_match_none(&self, id: QueryId) -> bool {
-        self.queries[&id].condition.tests_readings() || self.may_be_left_null(id, self.first_figure(id), false)
+        self.queries[&id].condition.tests_readings() || !self.has_a_number(id, self.first_figure(id))
     }
 
-    fn first_figure(&self, id: QueryId) -> &Figure {
+    pub(crate) fn first_figure(&self, id: QueryId) -> &Figure {
         self.queries[&id].compound.as_ref().map_or(&Figure::Part(0), |it| &it.figures[0].1)
     }
 
-    /// A count or a sum of nothing is zero, and so makes a null only if it `divides`.
-    fn may_be_left_null(&self, first: QueryId, figure: &Figure, divides: bool) -> bool {
+    /// Whether it is sure to have one, given any readings.
+    fn has_a_number(&self, first: QueryId, figure: &Figure) -> bool {
         match figure {
-            Figure::Part(place) | Figure::Kinetic(place) => match &self.queries[&(first + *place as QueryId)].aggregate
-            {
-                Aggregate::Of(Fold::Count | Fold::Sum, of) => divides && tests_readings(of),
-                Aggregate::Of(_, of) | Aggregate::Ageing(_, of) => {
-                    passes_over_some(of) || (divides && tests_readings(of))
-                }
-                Aggregate::Share { holds, .. } => divides && holds.tests_readings(),
-                Aggregate::Plain(_) | Aggregate::Elapsed | Aggregate::Percentile(_) => false,
-            },
-            Figure::Constant(_) => false,
-            Figure::Abs(inner) => self.may_be_left_null(first, inner, divides),
-            Figure::Arithmetic(operator, left, right) => {
-                self.may_be_left_null(first, left, divides)
-                    || self.may_be_left_null(first, right, divides || *operator == Operator::Divide)
+            Figure::Part(place) | Figure::Kinetic(place) => {
+                let aggregate = &self.queries[&(first + *place as QueryId)].aggregate;
+                matches!(aggregate.fold(), Fold::Count | Fold::Sum) || takes_every_reading(aggregate)
             }
+            Figure::Constant(_) => true,
+            Figure::Abs(inner) => self.has_a_number(first, inner),
+            Figure::Arithmetic(Operator::Divide, left, right) => {
+                self.has_a_number(first, left) && self.is_not_zero(first, right)
+            }
+            Figure::Arithmetic(_, left, right) => self.has_a_number(first, left) && self.has_a_number(first, right),
+        }
+    }
+
+    /// Whether it is sure to have a number other than zero, given any readings.
+    fn is_not_zero(&self, first: QueryId, figure: &Figure) -> bool {
+        match figure {
+            Figure::Part(place) => {
+                let part = &self.queries[&(first + *place as QueryId)];
+                takes_every_reading(&part.aggregate) && !part.terms().has_zero()
+            }
+            Figure::Constant(number) => *number != 0.0,
+            Figure::Arithmetic(Operator::Multiply | Operator::Divide, left, right) => {
+                self.is_not_zero(first, left) && self.is_not_zero(first, right)
+            }
+            Figure::Kinetic(_) | Figure::Abs(_) | Figure::Arithmetic(..) => false,
         }
     }
 
@@ -86,35 +98,52 @@ impl Catalog {
     }
 }
 
-fn tests_readings(of: &Expression) -> bool {
-    of.leaves().into_iter().any(|leaf| match leaf {
-        Expression::Test(condition) => match &**condition {
-            // `count(value)` is made of this.
-            Condition::Computed(Expression::Apply(Op::IsNull, inner)) => inner.iter().any(tests_readings),
-            other => other.tests_readings(),
-        },
-        _ => false,
-    })
-}
-
-/// Whether it has a `CASE` that tests the readings, and gives NULL for some.
-fn passes_over_some(of: &Expression) -> bool {
-    let Expression::Apply(_, operands) = of else { return false };
-    (may_choose_null(of) && tests_readings(of)) || (!is_truth(of) && operands.iter().any(passes_over_some))
-}
-
-fn may_choose_null(of: &Expression) -> bool {
-    match of {
-        Expression::Apply(Op::Choose, operands) => !is_truth(of) && operands[1..].iter().any(may_choose_null),
-        other => *other == Op::NULL.into(),
+/// Whether it takes all of a sensor's readings or none, apart from its very first.
+fn takes_every_reading(aggregate: &Aggregate) -> bool {
+    match aggregate {
+        Aggregate::Plain(_) | Aggregate::Elapsed | Aggregate::Percentile(_) => true,
+        Aggregate::Share { holds, fails } => leave_no_reading_out(&[holds, fails]),
+        Aggregate::Of(_, of) | Aggregate::Ageing(_, of) => is_never_null(of),
     }
 }
 
-/// Whether it is a condition that is used as a number. That is 1 or 0 wherever it can be judged.
-fn is_truth(of: &Expression) -> bool {
-    let Expression::Apply(Op::Choose, operands) = of else { return false };
-    matches!(&operands[..], [_, then, Expression::Apply(Op::Choose, rest)]
-        if *then == Op::constant(1.0).into() && rest[1..] == [Op::constant(0.0).into(), Op::NULL.into()])
+fn is_never_null(of: &Expression) -> bool {
+    let Expression::Apply(op, operands) = of else { return true };
+    match (op, &operands[..]) {
+        (Op::Arithmetic(Operator::Divide), [left, right]) => {
+            let is_not_zero =
+                matches!(right, Expression::Apply(Op::Constant(_) | Op::Elapsed, _) | Expression::Label(_));
+            is_never_null(left) && is_not_zero
+        }
+        (Op::Choose, _) => is_never_null_case(of),
+        _ => operands.iter().all(is_never_null),
+    }
+}
+
+/// A `CASE` is a chain of choices. So is a condition that is used as a number: 1 if it holds, 0 if it fails, and otherwise NULL.
+fn is_never_null_case(mut case: &Expression) -> bool {
+    let (null, mut tests) = (Expression::from(Op::NULL), Vec::new());
+    while let Expression::Apply(Op::Choose, operands) = case
+        && let [Expression::Test(when), then, otherwise] = &operands[..]
+    {
+        tests.push(&**when);
+        let is_passed_over = match &**when {
+            // `count(value)` is made of this.
+            Condition::Computed(Expression::Apply(Op::IsNull, inner)) => !inner.iter().all(is_never_null),
+            _ => tests.iter().any(|it| it.tests_readings()),
+        };
+        if !is_never_null(then) || (*then == null && is_passed_over) {
+            return false;
+        }
+        case = otherwise;
+    }
+    if *case == null { leave_no_reading_out(&tests) } else { is_never_null(case) }
+}
+
+/// Whether each reading passes one of these, or else labels alone decide.
+fn leave_no_reading_out(tests: &[&Condition]) -> bool {
+    let any = tests.iter().fold(Predicate::is_null(Number::Previous), |any, it| any.or(&it.residue(&|_| "0")));
+    any.is_constant(true) || !tests.iter().any(|it| it.tests_readings())
 }
 
 fn combine(operator: Operator, left: Trend, right: Trend) -> Trend {

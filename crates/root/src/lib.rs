@@ -53,6 +53,7 @@ pub use self::state::backlog::WindowRun;
 pub use self::state::catalog_copy::{CatalogCopy, Item};
 pub use self::state::catch_up::Reached;
 pub use self::state::clock::ClockVerdict;
+pub use self::state::derived::presence::Presence;
 pub use self::state::excursions::{
     Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Maintenance, MaintenanceWindow, OwedPage, Pages,
     RuleCaption,
@@ -60,7 +61,6 @@ pub use self::state::excursions::{
 pub use self::state::last_reports::LastReport;
 pub use self::state::paging::{Delivered, Notice};
 pub use self::state::registry::RegistryChange;
-pub use self::state::timeline::was_there;
 pub use self::state::upgrade::WayBack;
 pub use self::state::witnesses::Testimony;
 pub use self::state::{SnapshotError, State};

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_query::{Millis, Time};
 
-use super::rows::is_above;
 use super::signs::{Sign, Signs};
-use crate::{Account, AlarmRecord, Cause, Subject, Trouble, Verdicts};
+use crate::state::alarms::EASED;
+use crate::{Account, AlarmRecord, Cause, Episode, Side, Subject, Trouble, Verdicts};
 
 /// Longer than the 3 s after which a depot lists a sensor as silent. It also keeps an alarm from flapping.
 const PROOF: Millis = 5000;
@@ -23,8 +23,7 @@ const LONGEST_ROUND: Millis = 10_000;
 /// In one round's verdicts, which are one entry of the group's log. The rest are found again in the next round.
 const MOST_WAITS: usize = 2000;
 const MOST_CAUSES: usize = 50_000;
-/// What a row's alarm stands for once the row has been inside its limit but could not clear, and once it is past it again.
-const EASED: Cause = 0;
+/// What a row's alarm stands for once it has [`EASED`], and the row is past its limit again.
 const RETURNED: Cause = 1;
 /// And once its only limit has been changed for one on the other side, and it is past that. These take turns, so each is news.
 const CROSSED: Cause = 2;
@@ -83,12 +82,13 @@ impl Judge {
         for (trouble, sign) in of {
             let (standing, last) = (record.latest.get(&trouble).filter(|it| it.stands()), before.waits.get(&trouble));
             // The least patience of what is not yet in an alarm.
-            let has_eased = standing.is_some_and(|it| it.causes.iter().eq([&EASED]));
+            let has_eased = standing.is_some_and(Episode::has_eased);
             let is_easing = sign == Sign::Eased;
             let (reason, causes, patience) = match sign {
                 Sign::Present { reason, patience } if has_eased => (reason, [RETURNED].into(), Some(patience)),
                 Sign::Present { reason, patience }
-                    if let Some((was, is)) = standing.and_then(|it| is_above(&it.reason).zip(is_above(&reason)))
+                    if let Some((was, is)) =
+                        standing.and_then(|it| Side::named_in(&it.reason).zip(Side::named_in(&reason)))
                         && was != is
                         && matches!(trouble, Trouble::Breached(_)) =>
                 {
@@ -144,7 +144,7 @@ mod tests {
     use tiertrack_protocol::answers::Answers;
 
     use super::*;
-    use crate::{Breach, Episode, RowName};
+    use crate::{Breach, RowName};
 
     fn present(patience: Millis) -> Option<Sign> {
         Some(Sign::Present { reason: String::new(), patience })

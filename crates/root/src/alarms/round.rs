@@ -3,10 +3,10 @@
 use std::collections::{BTreeSet, HashSet};
 
 use tiertrack_protocol::retention::kept_for;
-use tiertrack_query::{Every, Millis, QueryId, Rule, Time};
+use tiertrack_query::{Every, Millis, QueryId, Time};
 
 use super::judge::Judge;
-use super::rows::Table;
+use super::rows::{Behaviour, Table};
 use super::signs::{self, Sign, Signs};
 use super::{StateAccess, Surroundings, clocks, copies, history};
 use crate::{
@@ -20,6 +20,8 @@ const PAGE_ROWS: usize = 100_000;
 const WINDOWS_SHOWN: usize = 3;
 /// A long backlog takes many rounds, so that it delays no current alarm by more than a fraction of a second.
 const OVERDUE_ROWS: usize = 500_000;
+/// Each merges up to a thousand windows while the state is held.
+const LAST_ROWS_AT_ONCE: usize = 20;
 /// A few hundred kB of each sort, well within one entry of the group's log. The rest are found again in the next round.
 const MOST_VERDICTS: usize = 2000;
 
@@ -155,12 +157,22 @@ fn read_current(
         let (ids, from, to) = (Vec::from_iter(page.iter().map(|it| it.query)), page[0].from, page[0].to);
         root.read(|state| look(root, state, &ids, Selection { from, to, ..Selection::default() }))?.for_each(|table| {
             breaches.extend(table.read_current(record, unread.remove(table.answer.query.as_str()), signs));
+            read_last_rows(root, record, &table, signs);
         });
     }
     // A query that was edited between two pages has not been read, and an edit clears no alarm.
     let is_watched = |state: &State, name: &str| state.catalog().query(name).is_some_and(|it| it.1.alarm.is_some());
     signs.waiting.extend(unread.into_iter().filter(|it| root.read(|s| is_watched(s, it))).map(String::from));
     Ok(breaches)
+}
+
+fn read_last_rows(root: &impl StateAccess, record: &AlarmRecord, table: &Table, signs: &mut Signs) {
+    for groups in table.groups_that_left().chunks(LAST_ROWS_AT_ONCE) {
+        let rows = root.read(|state| state.last_rows(table.answer.id, groups, signs.time));
+        for (&(group, _), row) in groups.iter().zip(rows.into_iter().flatten()) {
+            table.read_last_row(group, row.estimate.into(), record, signs);
+        }
+    }
 }
 
 /// Returns the breaches in some of the backlog, and the windows that they are all the breaches of.
@@ -222,13 +234,11 @@ impl Page {
         for answer in &self.snapshot.next_rows(&mut Default::default(), usize::MAX) {
             let query = &self.snapshot.catalog().queries[&answer.id];
             if let Some(alarm) = query.alarm {
-                let rule = Rule { fold: query.row_fold(), every: query.tumbles_every(), ..query.rule };
+                let behaviour = Behaviour::of(self.snapshot.catalog(), answer.id);
                 let lifetimes = self.snapshot.lifetimes(answer.id);
-                let may_match_none = self.snapshot.catalog().may_match_none(answer.id);
                 let first_end =
                     query.over.and(query.since).zip(query.rule.every).map(|(since, every)| every.end_of(since));
-                let without_readings = self.snapshot.catalog().value_without_readings(answer.id);
-                read(Table { answer, alarm, rule, may_match_none, without_readings, lifetimes, first_end });
+                read(Table { answer, alarm, behaviour, lifetimes, first_end });
             }
         }
     }

@@ -4,13 +4,13 @@ mod answer;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
 use tiertrack_query::{Cell, DepotId, Filled, Key, Query, QueryId, Readout, Time, Version};
 
 use super::snapshot::{QueryView, ReadSnapshot};
 use crate::state::derived::index::{Group, SensorVersions};
+use crate::state::derived::presence::{Presence, Presences};
 use crate::state::rows::Coverage;
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::{Answer, Answers, Numbers, Row};
@@ -25,8 +25,7 @@ pub struct Position {
 /// What the alarms need to know of a group, beside its rows.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Lifetime {
-    /// From when it had a sensor and one of its depots had reported, until its last sensor was retired.
-    pub times: Range<Time>,
+    pub presence: Presence,
     /// The greatest coverage among its depots.
     pub furthest: Time,
     /// The least among its quiet depots that are not stale. They are not missing from a later window, but only due to report on it.
@@ -123,7 +122,8 @@ impl ReadSnapshot {
     pub fn lifetimes(&self, query: QueryId) -> Vec<Lifetime> {
         let (mut sets, asked) = (HashMap::default(), &self.catalog.queries[&query]);
         let mut relabelling = HashMap::default();
-        let of_group = |group: &Group| {
+        let mut presences = Presences::new(&self.catalog, &self.index, &self.timeline, query);
+        let of_group = |(cell, group): (usize, &Group)| {
             let awaits_relabel = group.versions.retired != Version::MAX
                 && self.index.sets[group.set].iter().any(|&id| {
                     self.depots[id as usize].cursor.fleet < group.versions.retired
@@ -144,14 +144,14 @@ impl ReadSnapshot {
                 (first, furthest.unwrap_or(-1), trails_to.unwrap_or(Time::MAX), lived_to)
             });
             Lifetime {
-                times: self.timeline.lifetime(asked, group, first),
+                presence: presences.of(cell, group, first),
                 furthest,
                 trails_to,
                 latest_end: self.latest_end.min(lived_to),
                 awaits_relabel,
             }
         };
-        self.index.groups[&query].iter().step_by(asked.cells_per_group()).map(of_group).collect()
+        self.index.groups[&query].iter().enumerate().step_by(asked.cells_per_group()).map(of_group).collect()
     }
 
     /// Whether a depot in the fleet last reported on a sensor that it now has under other labels.

@@ -3,6 +3,8 @@
 
 pub(super) mod expired;
 #[cfg(test)]
+mod last_row_tests;
+#[cfg(test)]
 mod late_tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,6 +23,9 @@ use tiertrack_protocol::retention::kept_for;
 pub const ALARM_MEMORY: Millis = 7 * 86_400_000;
 /// The history keeps this many ended alarms, which take about 30 MB.
 const HISTORY_ENTRIES: usize = 100_000;
+
+/// What a row's alarm stands for once the row has been inside its limit, but could not clear.
+pub(crate) const EASED: Cause = 0;
 
 /// What an alarm is about. The gravest sorts first.
 ///
@@ -103,6 +108,12 @@ pub enum Side {
 }
 
 impl Side {
+    /// The one that the reason for a row's alarm names.
+    pub(crate) fn named_in(reason: &str) -> Option<Side> {
+        let (_, limit) = reason.split_once(", with an alarm ")?;
+        Some(if limit.starts_with(Side::Above.name()) { Side::Above } else { Side::Below })
+    }
+
     /// Its key in a query's `alarm`.
     pub fn name(self) -> &'static str {
         match self {
@@ -140,6 +151,15 @@ pub enum Subject<'a> {
 }
 
 impl Trouble {
+    /// A row's trouble under the name of one limit, which stays the same when its query gains or loses the other.
+    fn on_side(&self, side: Side) -> Trouble {
+        let mut named = self.clone();
+        if let Trouble::Breached(row) | Trouble::PossiblyBreached(row) = &mut named {
+            row.limit = Some(side);
+        }
+        named
+    }
+
     pub fn describe(&self) -> Description<'_> {
         use Subject::*;
         let expiring =
@@ -231,6 +251,7 @@ pub type Alarms = BTreeMap<Trouble, Episode>;
 pub struct AlarmRecord {
     pub latest: Alarms,
     /// The windows that an alarm has stood for. Judging one of them again raises nothing.
+    /// A sliding row has no windows, so it has the moment at which an alarm last stood for a breach, under [`Trouble::on_side`].
     reported: BTreeMap<Trouble, RangeSet<Time>>,
     /// Ended episodes in the order that they ended, and how many older ones have been dropped.
     history: Shared<VecDeque<(Trouble, Episode)>>,
@@ -278,6 +299,11 @@ impl Episode {
     pub fn stands(&self) -> bool {
         self.cleared_at.is_none()
     }
+
+    /// Whether its row has been inside its limit since, so that it stands for no present breach.
+    pub(crate) fn has_eased(&self) -> bool {
+        self.causes.iter().eq([&EASED])
+    }
 }
 
 impl Verdicts {
@@ -290,6 +316,19 @@ impl AlarmRecord {
     /// Whether an alarm has stood for the window that starts at this time.
     pub fn has_reported(&self, trouble: &Trouble, window: Time) -> bool {
         self.reported.get(trouble).is_some_and(|windows| windows.contains(&window))
+    }
+
+    /// Whether an alarm for a sliding row's breach has been cleared at this time or since.
+    pub(crate) fn has_stood_since(&self, trouble: &Trouble, side: Side, time: Time) -> bool {
+        self.reported.get(&trouble.on_side(side)).is_some_and(|moments| moments.overlaps(&(time..Time::MAX)))
+    }
+
+    /// Call before such an alarm is cleared.
+    fn note_sliding_breach(&mut self, trouble: &Trouble, time: Time) {
+        let episode = self.latest.get(trouble).filter(|it| it.stands() && !it.has_eased());
+        if let Some(side) = episode.and_then(|it| Side::named_in(&it.reason)) {
+            self.reported.insert(trouble.on_side(side), std::iter::once(time..time + 1).collect());
+        }
     }
 
     /// Ended episodes, newest first, each with a number that never changes.
@@ -396,6 +435,12 @@ impl State {
         if !self.excursions.is_awaited() {
             self.alarms.give_up_old_alerts(verdicts.time);
         }
+        for trouble in &verdicts.clear {
+            let Subject::Row(row) = trouble.describe().subject else { continue };
+            if self.catalog.query(&row.query).is_some_and(|(_, query)| query.over.is_some()) {
+                self.alarms.note_sliding_breach(trouble, verdicts.time);
+            }
+        }
         self.alarms.apply(verdicts);
     }
 
@@ -404,7 +449,7 @@ impl State {
         for (id, old) in before.queries.iter().filter(|(_, query)| query.alarm.is_some()) {
             let from = match (old.rule.every, self.catalog.queries.get(id)) {
                 (Some(_), None) => Time::MIN,
-                (Some(every), Some(new)) if new.alarm != old.alarm => every.start_of(time),
+                (Some(every), Some(new)) if new.alarm != old.alarm && old.over.is_none() => every.start_of(time),
                 _ => continue,
             };
             self.alarms.reported.retain(|trouble, windows| {

@@ -77,6 +77,7 @@ mod review_queue;
 pub(super) mod revisions;
 mod revivals;
 pub(super) mod rows;
+mod sliding;
 mod staged;
 mod throttled;
 mod timed_rules;

@@ -1,24 +1,12 @@
 //! When the fleet changed, and when each depot began to report.
-//!
-//! A query has a row for every group in every window, even in those from before the group's sensors existed. These times
-//! tell such a row from one whose sensors were there and read nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, Millis, Query, Time, Version};
+use tiertrack_query::{DepotId, Query, Time, Version};
 
 use super::derived::index::Group;
-
-/// A depot is covered a moment before its sensors first read.
-const WARM_UP: Millis = 5000;
-
-/// Whether a group with this [lifetime](crate::Lifetime::times) was there for all of a window. If not, too few readings are no breach.
-pub fn was_there(lifetime: &Range<Time>, start: Option<Time>, end: Option<Time>) -> bool {
-    start.is_none_or(|start| lifetime.start.saturating_add(WARM_UP) <= start)
-        && end.is_none_or(|end| end <= lifetime.end)
-}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Timeline {
@@ -66,7 +54,7 @@ impl Timeline {
         depots.iter().filter_map(|&id| self.first_covered(id)).min().unwrap_or(Time::MAX)
     }
 
-    /// See [`crate::Lifetime::times`]. `first_covered` is that of the group's depots.
+    /// See [`crate::Presence::times`]. `first_covered` is that of the group's depots.
     pub fn lifetime(&self, query: &Query, group: &Group, first_covered: Time) -> Range<Time> {
         let slides_from = query.over.and(query.since).unwrap_or(Time::MIN);
         first_covered.max(self.time_of(group.versions.added)).max(slides_from)..self.retired_at(group)

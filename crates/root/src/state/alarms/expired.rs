@@ -11,11 +11,11 @@ use std::ops::Range;
 
 use tiertrack_protocol::retention::kept_for;
 use tiertrack_protocol::timing::GRACE;
-use tiertrack_query::{Alarm, Cell, Estimate, Fold, Key, Millis, Query, QueryId, Span, Time};
+use tiertrack_query::{Alarm, Cell, Drift, Estimate, Fold, Key, Millis, Query, QueryId, Span, Time};
 
 use super::{Breach, RowName, Side, Trouble, Verdicts};
-use crate::state::rows::merge_parts;
-use crate::{State, was_there};
+use crate::State;
+use crate::state::derived::presence::Presences;
 
 /// What enters a row this soon before it slides out may fall between two rounds of the judge.
 const JUDGED_WITHIN: Millis = 5000;
@@ -50,16 +50,17 @@ impl State {
         let Some((times, may_have_shown)) = self.expired_window(query, key) else { return };
         let seen = query.is_judged_by_one_cell().then(|| query.estimate(&[Some(span)])).flatten();
         // The limit that it is past for good, and whether nothing that is gone could have put it past one.
-        let (passed, is_all) = match (query.row_fold(), seen) {
-            (fold @ (Fold::Count | Fold::Max), Some(seen)) => {
+        let fold = query.rule.fold;
+        let (passed, is_all) = match (self.catalog.drift(id), seen) {
+            (Drift::UP, Some(seen)) => {
                 let passed = alarm.above.filter(|&limit| seen.low > limit);
                 let reason = passed.map(|limit| format!("at least {}, with an alarm above {limit}", seen.low));
                 (reason.map(|it| (Side::Above, it)), fold == Fold::Max && alarm.below.is_none())
             }
-            (Fold::Min, Some(seen)) => {
+            (Drift::DOWN, Some(seen)) => {
                 let passed = alarm.below.filter(|&limit| seen.high < limit);
                 let reason = passed.map(|limit| format!("at most {}, with an alarm below {limit}", seen.high));
-                (reason.map(|it| (Side::Below, it)), alarm.above.is_none())
+                (reason.map(|it| (Side::Below, it)), fold == Fold::Min && alarm.above.is_none())
             }
             _ => (None, false),
         };
@@ -87,15 +88,9 @@ impl State {
     fn missed_breach(&self, (id, row, window): (QueryId, usize, Time)) -> Option<Range<Time>> {
         let (query, shape) = (&self.catalog.queries[&id], self.catalog.row_shape(id));
         let (alarm, every, over) = (query.alarm?, query.rule.every?, query.over?);
-        let panes = std::iter::successors(Some(window), |&it| Some(every.end_of(it)));
-        let panes = Vec::from_iter(panes.take((over / every.length()) as usize));
-        let spans = Vec::from_iter(shape.cells(row).map(|id| {
-            let fold = self.catalog.queries[&id.query].rule.fold;
-            let parts = panes.iter().map(|&window| self.row(Key { id, window: Some(window) }, fold));
-            parts.fold(None, |whole, part| merge_parts(fold, whole, part))
-        }));
-        let (Estimate { low, high, .. }, cell) =
-            (shape.read(row, &spans).estimate?, Cell { query: id, group: row as u32 });
+        let windows = (window, every.shift(window, over / every.length() - 1));
+        let Estimate { low, high, .. } = self.merged_row(&shape, row, every, windows).estimate?;
+        let cell = Cell { query: id, group: row as u32 };
         let empty =
             self.catalog.value_without_readings(id).filter(|_| self.missed_part_of(id, row, window..window + over));
         let above = alarm.above.filter(|&limit| low > limit && !empty.is_some_and(|it| it > limit));
@@ -106,10 +101,12 @@ impl State {
 
     /// Whether a row's group was not there for all of these times.
     fn missed_part_of(&self, id: QueryId, row: usize, times: Range<Time>) -> bool {
-        let query = &self.catalog.queries[&id];
-        self.index.groups.get(&id).and_then(|all| all.get(row * query.cells_per_group())).is_some_and(|group| {
+        let cell = row * self.catalog.queries[&id].cells_per_group();
+        self.index.groups.get(&id).and_then(|all| all.get(cell)).is_some_and(|group| {
             let first_covered = self.timeline.first_covered_of(&self.index.sets[group.set]);
-            !was_there(&self.timeline.lifetime(query, group, first_covered), Some(times.start), Some(times.end))
+            let presence =
+                Presences::new(&self.catalog, &self.index, &self.timeline, id).of(cell, group, first_covered);
+            !presence.was_there(Some(times.start), Some(times.end))
         })
     }
 

@@ -157,7 +157,7 @@ fn is_judged_while_away(name: &str) -> bool {
     }
     let snapshot = crate::Reader::default().snapshot(&state, &Default::default(), NOW + 130_000, &[]).unwrap();
     let lifetimes = snapshot.lifetimes(state.catalog.query("each").unwrap().0);
-    let is_judged = |start| lifetimes.iter().any(|it| crate::was_there(&it.times, Some(start), Some(start + 10_000)));
+    let is_judged = |start| lifetimes.iter().any(|it| it.presence.was_there(Some(start), Some(start + 10_000)));
     assert!(is_judged(NOW + 29_000));
     is_judged(NOW + 89_000)
 }
@@ -168,7 +168,6 @@ fn no_group_is_judged_between_one_sensors_retirement_and_anothers_addition() {
 }
 
 #[test]
-#[should_panic(expected = "its absence is a breach")]
-fn known_issue_a_sensor_that_is_brought_back_is_judged_for_the_windows_that_it_was_away() {
+fn nor_is_a_sensor_that_is_brought_back_judged_for_the_windows_that_it_was_away() {
     assert!(!is_judged_while_away("s"), "its absence is a breach");
 }

@@ -9,6 +9,7 @@ use tiertrack_query::effort::in_shares;
 use tiertrack_query::{Catalog, DepotEntry, DepotId, MeasureNo, Outline, Query, QueryId, SensorNo, Version};
 
 use super::index::{Group, Index, SensorVersions, labels};
+use super::presence::working_versions;
 
 /// The `set` of a group whose depots have yet to be given a number.
 const UNNUMBERED: usize = usize::MAX;
@@ -213,6 +214,9 @@ fn versions_of(depot: &DepotEntry, sensors: &[SensorNo], fleet: Version) -> Sens
         added: it.added,
         retired: it.retired.map_or(Version::MAX, |it| it.min(fleet)),
         ended: depot.ended.get(no).copied().unwrap_or(-1),
+        has_gap: false,
     });
-    each.fold(SensorVersions::default(), SensorVersions::and)
+    let is_unbroken = each.clone().any(|it| (it.added, it.retired) == (0, Version::MAX));
+    let has_gap = !is_unbroken && sensors.len() > 1 && working_versions(depot, sensors).len() > 1;
+    SensorVersions { has_gap, ..each.fold(SensorVersions::default(), SensorVersions::and) }
 }

@@ -70,7 +70,7 @@ pub(crate) struct Group {
     /// For a maximum or minimum over `latest`, the measure that feeds it at each depot of the set.
     pub measures: Vec<MeasureNo>,
     pub versions: SensorVersions,
-    /// In order, the depots of the set that had no sensor in it at the founding, or have none now, with their own versions.
+    /// In order, the depots of the set that have not had a sensor in it ever since the founding, with their own versions.
     pub changed: Box<[(DepotId, SensorVersions)]>,
 }
 
@@ -81,20 +81,23 @@ pub(crate) struct SensorVersions {
     pub retired: Version,
     /// The last log time at which one that was taken back after a restore was working, or -1. No version dates that.
     pub ended: Time,
+    /// Some depot's sensors in it all left, and one came later.
+    pub has_gap: bool,
 }
 
 impl Default for SensorVersions {
     fn default() -> SensorVersions {
-        SensorVersions { added: Version::MAX, retired: 0, ended: -1 }
+        SensorVersions { added: Version::MAX, retired: 0, ended: -1, has_gap: false }
     }
 }
 
 impl SensorVersions {
-    pub(super) const ALWAYS: SensorVersions = SensorVersions { added: 0, retired: Version::MAX, ended: -1 };
+    pub(super) const ALWAYS: SensorVersions =
+        SensorVersions { added: 0, retired: Version::MAX, ended: -1, has_gap: false };
 
     pub(super) fn and(self, other: SensorVersions) -> SensorVersions {
         let (added, retired) = (self.added.min(other.added), self.retired.max(other.retired));
-        SensorVersions { added, retired, ended: self.ended.max(other.ended) }
+        SensorVersions { added, retired, ended: self.ended.max(other.ended), has_gap: self.has_gap || other.has_gap }
     }
 }
 

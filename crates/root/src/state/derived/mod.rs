@@ -3,4 +3,5 @@
 pub mod extremes;
 mod groups;
 pub mod index;
+pub mod presence;
 pub mod totals;
