@@ -61,6 +61,8 @@ pub(super) struct Session {
     /// The hub's copies.
     intervals: Intervals<MeasureNo>,
     silent: Silent,
+    /// How far log time is ahead of the true date.
+    pub lead: Millis,
     loan: u32,
     slices: Vec<Allowance>,
     /// On the hub's clock. The first report, and each step of a catch-up, is due at once.
@@ -95,7 +97,7 @@ impl Session {
         welcome: &Welcome,
         numbering: Arc<Numbering>,
         evaluator: Evaluator,
-        log: &dyn Log,
+        (log, lead): (&dyn Log, Millis),
     ) -> io::Result<(Session, DepotToHub)> {
         let layout = &numbering.layout;
         // The root may subtract these from another hub's part, so they must be just what went into that.
@@ -105,8 +107,9 @@ impl Session {
             |no: MeasureNo| layout.measures.get(no as usize).is_some_and(|m| welcome.tuning.is_per_depot(m.rule));
         values.retain(|key, _| !is_per_depot(key.id));
         let per_depot = welcome.per_depot.iter().filter(|(key, _)| is_per_depot(key.id));
-        let silent = silent(&numbering, &evaluator, cursor.fleet);
+        let silent = silent(&numbering, &evaluator, cursor.fleet, lead);
         let session = Session {
+            lead,
             conn,
             tuning: welcome.tuning,
             hub,
@@ -427,7 +430,7 @@ impl Session {
             reset_at: self.resets.report(&tip.facts, time, time < to).or(old.reset_at),
             damaged_files: log.damaged_files(),
             is_restored: old.is_restored && time < to && tip.mark != log.tip().mark,
-            freshness: freshness(&self.numbering, &self.evaluator, fleet),
+            freshness: freshness(&self.numbering, &self.evaluator, fleet, self.lead),
             ..old
         };
         self.cursor.archival = archiver.archival(old, self.cursor);
@@ -446,7 +449,7 @@ impl Session {
         };
         let changes = self.intervals.drifted(self.tuning.split, beats, &open, terms);
         self.intervals.advance(beats, &changes, |no| self.tuning.predicts(measures[no as usize].rule), |_, _, _| {});
-        let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator, fleet));
+        let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator, fleet, self.lead));
         self.silent.apply(&silent);
 
         let hub_time = self.hub.at(mono);

@@ -84,6 +84,9 @@ pub struct Source {
     pub stale_after: tiertrack_query::StaleAfter,
     /// Quiet sensors, each with the log time of its last covered reading.
     pub silent: BTreeMap<String, Option<i64>>,
+    /// Those of them whose newest reading was over 5 minutes old when it came, beyond what their periods allow.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub behind: Vec<String>,
     /// How many readings it has acknowledged, and cannot judge yet. No answer includes them. Left out as `readings` is.
     #[serde(default, skip_serializing_if = "is_greatest")]
     pub pending: u32,

@@ -128,6 +128,11 @@ impl LogClock {
         if wall <= log + LONGEST_DOWNTIME || log < YEAR_2000 { log.max(wall) } else { log }
     }
 
+    /// How far log time is ahead of the [date](LogClock::date).
+    pub fn lead(self, now: Now) -> i64 {
+        (self.at(now) - self.date(now)).max(0)
+    }
+
     /// The likeliest true time. Log time is not that while it comes back from a wrong clock, or has yet to follow the root.
     pub fn date(self, now: Now) -> Time {
         let (log, wall) = (self.at(now), now.wall.to_time());

@@ -233,11 +233,14 @@ impl FreshnessLimit {
     }
 }
 
-/// A sensor that has been quiet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A sensor that has been quiet, or whose readings say nothing of the present.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Silence {
     /// When its last reading was logged, if ever.
     pub since: Option<Time>,
+    /// That reading was long out of date when it came.
+    #[serde(default)]
+    pub is_behind: bool,
 }
 
 /// A depot's quiet sensors at some cursor.

@@ -20,6 +20,8 @@ use super::roster::Roster;
 use super::rows::{Scene, Watch};
 use super::truth::{DepotTruth, Logged};
 
+const BEHIND_AFTER: Time = 300_000;
+
 /// What is demanded of a snapshot beyond being true.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Demands {
@@ -229,10 +231,23 @@ impl Oracle {
                 .chain([sensor.profile_in(source.fleet)])
                 .map(|it| 2 * it.period.unwrap_or(0) + it.uploads_every.unwrap_or(0));
             let (least, most) = graces.fold((Time::MAX, 0), |(least, most), it| (least.min(it), most.max(it)));
+            // "A sensor is also `silent` while its newest reading came over 5 minutes, plus twice its `period` and its `uploads_every`,
+            // after its own time." Clocks that disagree on the date leave that open.
+            let is_behind = source.behind.contains(name);
+            if let Some(last) = last {
+                let dates = [last.logged_at, crate::clock::EPOCH + last.at, time - (now - last.at)];
+                let is_late = |date: Time, grace: Time| date - last.reading.time > BEHIND_AFTER + grace;
+                let is_sure = dates.iter().all(|&date| is_late(date - 10_000, most));
+                let may_be = is_late(last.logged_at, least) && dates[1..].iter().any(|&it| is_late(it + 10_000, least));
+                let is_old = is_late(time, least);
+                ensure!(is_behind || !is_sure, "a sensor that is behind is not silent: {name} last sent {last:?}");
+                ensure!(!is_behind || may_be || is_old, "a prompt sensor is behind: {name} last sent {last:?}");
+            }
             match source.silent.get(name) {
                 Some(&since) => {
                     ensure!(since == last.map(|last| last.logged_at), "a silence is misdated: {name} sent {last:?}");
-                    ensure!(since < Some(truth.covered_to - least.max(3000)), "a lively sensor is silent: {name}");
+                    let is_quiet = since < Some(truth.covered_to - least.max(3000));
+                    ensure!(is_quiet || is_behind, "a lively sensor is silent: {name}");
                 }
                 None => {
                     // Log time is slowed by up to a twentieth while it is ahead.

@@ -399,15 +399,16 @@ fn adoption(coder: &mut Coder, Adoption { from, depots, values }: &mut Adoption)
 /// Sensors tend to fall silent together, a few seconds before the cursor's `time`.
 pub(super) fn silences(coder: &mut Coder, time: Time, changes: &mut Vec<(SensorNo, Option<Silence>)>) {
     let on = |part: u8| context!(Field::Present, part);
-    let (mut last_sensor, mut last_time, mut last_kind) = (0, time, 0);
+    let (mut last_sensor, mut last_time, mut last_kind, mut is_behind) = (0, time, 0, false);
     coder.list(on(0), changes, |coder, (sensor, silence)| {
         coder.int(Field::NewKey, &[context!(on(1), last_kind == 0)], last_sensor.into(), sensor);
-        let (awake, never) = (None, Some(Silence { since: None }));
-        let likely = [awake, never, Some(Silence { since: Some(last_time) })];
+        let (awake, never) = (None, Some(Silence::default()));
+        let likely = [awake, never, Some(Silence { since: Some(last_time), is_behind })];
         if !coder.one_of(Field::Present, &[on(2), context!(on(2), last_kind)], &likely, silence) {
             let mut since = silence.and_then(|silence| silence.since).unwrap_or(0);
             coder.int(Field::Clock, &[on(3)], last_time.into(), &mut since);
-            (*silence, last_time) = (Some(Silence { since: Some(since) }), since);
+            is_behind = coder.is(Field::Flag, &[on(4)], silence.is_some_and(|it| it.is_behind));
+            (*silence, last_time) = (Some(Silence { since: Some(since), is_behind }), since);
         }
         (last_sensor, last_kind) = (*sensor, silence.map_or(1, |silence| 2 + u8::from(silence.since.is_some())));
     });

@@ -113,7 +113,8 @@ fn cursor() -> BoxedStrategy<Cursor> {
 }
 
 fn silence() -> impl Strategy<Value = Silence> {
-    of(number!(i64)).prop_map(|since| Silence { since })
+    (of(number!(i64)), any::<bool>())
+        .prop_map(|(since, is_behind)| Silence { since, is_behind: is_behind && since.is_some() })
 }
 
 fn silences() -> BoxedStrategy<Vec<(u16, Option<Silence>)>> {

@@ -6,6 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 
+use itertools::Itertools;
 use tiertrack_protocol::answers::{Answers, HubStatus, Source};
 use tiertrack_protocol::enrolment::NodeFacts;
 use tiertrack_protocol::rejections::Reason;
@@ -288,14 +289,16 @@ fn silence(source: &Source, now: Time) -> Sign {
     if source.silent.is_empty() {
         return Sign::Absent(source.covered_to.unwrap_or(now));
     }
+    let behind = BTreeSet::from_iter(&source.behind);
     // The last to fall silent are the news.
-    let mut names: Vec<&str> = source.silent.keys().map(String::as_str).collect();
-    names.sort_by_cached_key(|&name| Reverse(source.silent[name]));
-    names.truncate(SENSORS_NAMED);
-    let mut reason = format!("no readings from {}", names.join(", "));
-    if source.silent.len() > SENSORS_NAMED {
-        reason += &format!(" and {} more", source.silent.len() - SENSORS_NAMED);
-    }
+    let mut quiet = Vec::from_iter(source.silent.keys().filter(|name| !behind.contains(name)));
+    quiet.sort_by_cached_key(|&name| Reverse(source.silent[name]));
+    let kinds = [("no readings from", quiet), ("only readings that are long out of date from", Vec::from_iter(behind))];
+    let describe = |(what, names): (&str, Vec<&String>)| {
+        let more = names.len().checked_sub(SENSORS_NAMED + 1).map(|it| format!(" and {} more", it + 1));
+        format!("{what} {}{}", names.iter().take(SENSORS_NAMED).join(", "), more.unwrap_or_default())
+    };
+    let reason = kinds.into_iter().filter(|(_, names)| !names.is_empty()).map(describe).join("; ");
     let patience = |last: &Option<Time>| if last.is_some() { STALE_FOR } else { STARTING_FOR };
     Sign::Several { reason, causes: source.silent.iter().map(|(name, last)| (cause(name), patience(last))).collect() }
 }

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use foldhash::{HashMap, HashSet};
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::COVERAGE_SKEW;
-use tiertrack_protocol::{Cursor, LostRange, Shared, Silent};
+use tiertrack_protocol::{Cursor, LostRange, Shared, Silence, Silent};
 use tiertrack_query::{Catalog, Cell, DepotId, HubId, Outline, SensorNo, Time, Version};
 
 use crate::state::liveness::Liveness;
@@ -50,6 +50,7 @@ pub(super) struct SilentSensor {
     pub no: SensorNo,
     /// The log time of its last covered reading.
     pub since: Option<Time>,
+    pub is_behind: bool,
     shown_from: Time,
 }
 
@@ -196,15 +197,15 @@ impl SilentSensors {
         let outgoing: HashSet<_> = outgoing.map(|sensor| &sensor.name).collect();
         let unknown = (known.len() as SensorNo..=SensorNo::MAX).zip(unknown);
         let unknown = unknown.filter(|(_, sensor)| sensor.retired.is_none() && !outgoing.contains(&sensor.name));
-        let all = self.reported.0.iter().map(|(&no, quiet)| (no, quiet.since)).chain(unknown.map(|(no, _)| (no, None)));
-        let mut all = Box::from_iter(all.map(|(no, since)| {
+        let all = self.reported.0.iter().map(|(&no, &it)| (no, it)).chain(unknown.map(|(no, _)| (no, Silence::default())));
+        let mut all = Box::from_iter(all.map(|(no, Silence { since, is_behind })| {
             // A quiet depot lists them as soon as any other, and they have its leeway from then. But the true age of a reading from before
             // a restart is not known.
             let patience = || entry.sensors[usize::from(no)].profile().grace() + entry.stale_after.leeway();
             let shown_from = since
-                .filter(|_| entry.stale_after.is_quiet() && since > self.restarted_at)
+                .filter(|_| entry.stale_after.is_quiet() && since > self.restarted_at && !is_behind)
                 .map_or(Time::MIN, |it| it + patience() + 1);
-            SilentSensor { no, since, shown_from }
+            SilentSensor { no, since, is_behind, shown_from }
         }));
         all.sort_by_key(|it| it.shown_from);
         all

@@ -111,7 +111,7 @@ impl Sources {
     pub fn source(&self, id: DepotId) -> Source {
         let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
         let [hub, home] = self.hub_and_home(id).map(|hub| self.hub_name(hub).into());
-        let silent = self.shown_silent(id).map(|it| (entry.sensors[usize::from(it.no)].name.to_string(), it.since));
+        let name = |it: &SilentSensor| entry.sensors[usize::from(it.no)].name.to_string();
         Source {
             depot: entry.name.as_str().into(),
             hub,
@@ -123,7 +123,8 @@ impl Sources {
             readings: self.readings(id),
             stale: self.is_stale(id),
             stale_after: entry.stale_after,
-            silent: silent.collect(),
+            silent: self.shown_silent(id).map(|it| (name(it), it.since)).collect(),
+            behind: self.shown_silent(id).filter(|it| it.is_behind).map(name).collect(),
             pending: if self.sees_all_of(id) { depot.cursor.pending } else { u32::MAX },
             has_pending: !self.sees_all_of(id) && depot.cursor.pending > 0,
             hole: depot.cursor.hole,

@@ -203,7 +203,7 @@ impl State {
         // It stays as fresh as it was, but no sensor has a reading after the break.
         let sensors = self.catalog.depots[id as usize].sensors.iter().zip(0..);
         let working = sensors.filter(|(sensor, _)| sensor.is_working_in(old.fleet));
-        depot.reported.silent = Silent(working.map(|(_, no)| (no, Silence { since: None })).collect());
+        depot.reported.silent = Silent(working.map(|(_, no)| (no, Silence::default())).collect());
         depot.losses.broke(old);
         // Older queries have been held for earlier breaks already, and a group that they have gained since lost nothing.
         self.hold_forgotten_windows(id, old.version + 1);
