@@ -172,7 +172,8 @@ impl<L: Log> Depot<L> {
 
         let numbering = self.numbering.clone();
         let evaluator = self.evaluator_at(cursor, &numbering)?;
-        let (session, opening) = Session::open(conn, hub, welcome, numbering, evaluator, (&self.log, self.clock.lead(now)))?;
+        let (session, opening) =
+            Session::open(conn, hub, welcome, numbering, evaluator, (&self.log, self.clock.lead(now)))?;
         self.enter(Standing::Fits);
         self.session = Some(session);
         // A clock that waited out a pause would make a new report look old. The opening fetches a better one.

@@ -8,8 +8,8 @@ use std::io;
 use std::sync::Arc;
 
 use tiertrack_query::{
-    Allowance, Evaluator, ExcursionEvent, Facts, Log, LookBack, MeasureNo, OpenCache, Preview, Stage, Step, Time,
-    Version, as_repeatable, explain,
+    Allowance, Evaluator, ExcursionEvent, Facts, Log, LookBack, MeasureNo, Millis, OpenCache, Preview, Stage, Step,
+    Time, Version, as_repeatable, explain,
 };
 
 use super::archive::Archiver;

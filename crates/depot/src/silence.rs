@@ -45,11 +45,18 @@ fn working(numbering: &Numbering, evaluator: &Evaluator, fleet: Version, lead: M
 }
 
 pub(super) fn silent(numbering: &Numbering, evaluator: &Evaluator, fleet: Version, lead: Millis) -> Silent {
-    Silent(working(numbering, evaluator, fleet, lead).filter(|it| it.is_silent).map(|it| (it.sensor, it.silence)).collect())
+    Silent(
+        working(numbering, evaluator, fleet, lead)
+            .filter(|it| it.is_silent)
+            .map(|it| (it.sensor, it.silence))
+            .collect(),
+    )
 }
 
 pub(super) fn freshness(numbering: &Numbering, evaluator: &Evaluator, fleet: Version, lead: Millis) -> FreshnessLimit {
-    FreshnessLimit::of(working(numbering, evaluator, fleet, lead).filter(|it| !it.is_silent).filter_map(|it| it.overdue))
+    FreshnessLimit::of(
+        working(numbering, evaluator, fleet, lead).filter(|it| !it.is_silent).filter_map(|it| it.overdue),
+    )
 }
 
 pub struct LastReading {

@@ -438,8 +438,9 @@ impl World {
                 if question.every.is_some() && is_behind && self.sites.iter_mut().any(|site| site.disk().trimmed) {
                     return;
                 }
-                self.note(format_args!("{name} = {:?}", question.text()));
-                (Change::PutQuery { name: name.clone(), text: question.text() }, Some(Edit::Put(name, question)))
+                let text = self.plan.query_text(&name, &question);
+                self.note(format_args!("{name} = {text:?}"));
+                (Change::PutQuery { name: name.clone(), text }, Some(Edit::Put(name, question)))
             }
             Action::DeleteQuery { number } => {
                 (Change::DeleteQuery { name: format!("q{number}") }, Some(Edit::Delete(format!("q{number}"))))

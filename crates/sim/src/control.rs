@@ -4,6 +4,7 @@
 //! some point and the rest never do. Its successor starts from a snapshot and the commands since. A root that is paused,
 //! or cut off from the others, forwards nothing, and applies what it has missed when it is back.
 
+mod alarms;
 mod shift;
 
 use std::collections::{BTreeMap, VecDeque};

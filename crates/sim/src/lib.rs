@@ -6,6 +6,7 @@
 //! Nothing reads a real clock or depends on threads, so a seed always replays exactly.
 
 mod action;
+mod alarms;
 mod archive;
 #[cfg(test)]
 mod cases;
@@ -134,6 +135,9 @@ pub struct Args {
     /// Run only a world with maintenances and an Alertmanager, for each seed that has rules.
     #[arg(long)]
     pub only_pages: bool,
+    /// Run only a world whose queries have limits, for each seed.
+    #[arg(long)]
+    pub only_alarms: bool,
     /// Fix a protocol setting that seeds would otherwise draw.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
@@ -144,7 +148,7 @@ pub struct Args {
 
 impl Args {
     fn has_every_world(&self) -> bool {
-        self.without.is_empty() && !self.only_quiet && !self.only_pages
+        self.without.is_empty() && !self.only_quiet && !self.only_pages && !self.only_alarms
     }
 }
 
@@ -251,7 +255,10 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     let plans = Vec::from_iter([plan].into_iter().chain(others));
     let mut plans = Vec::from_iter(Plan::with_look_backs(&plans).into_iter().chain(plans));
     plans.extend(Plan::with_quiet_depots(&plans));
+    let with_alarms = Plan::with_alarms(&plans).filter(|_| args.only_alarms || seed % 8 == 1);
     plans.extend(Plan::with_pagers(&plans).filter(|_| args.only_pages || seed % 8 == 5));
+    plans.extend(with_alarms);
+    plans.retain(|plan| !args.only_alarms || !plan.limits.is_empty());
     plans.retain(|plan| !args.only_pages || plan.has_pagers);
     plans.retain(|plan| !args.only_quiet || plan.roster.most_leeway() > 0);
     let mut outcome = Outcome::default();

@@ -203,6 +203,14 @@ impl Oracle {
         self.check_excursions(now, state, false)
     }
 
+    pub fn roster_at_roots(&self) -> &Roster {
+        &self.at_roots
+    }
+
+    pub fn question(&self, name: &str) -> &Question {
+        self.watches[name].question()
+    }
+
     /// Call after [`Oracle::check`].
     pub fn check_excursions(&mut self, now: Instant, state: &State, is_at_rest: bool) -> Result<()> {
         let Oracle { at_roots: roster, truths, released, .. } = self;

@@ -46,6 +46,9 @@ pub struct Plan {
     /// Whether there are maintenances and an Alertmanager.
     #[serde(default)]
     pub has_pagers: bool,
+    /// By the names of queries. If there are any, the leader judges alarms.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub limits: BTreeMap<String, super::alarms::Limits>,
     pub tuning: Tuning,
     pub weather: Weather,
     pub commit_delay: Millis,
@@ -108,6 +111,7 @@ impl Plan {
             unless: None,
             has_staff: false,
             has_pagers: false,
+            limits: BTreeMap::new(),
             rules: BTreeMap::new(),
         }
     }
@@ -161,6 +165,7 @@ impl Plan {
             unless: None,
             has_staff: false,
             has_pagers: false,
+            limits: BTreeMap::new(),
             rebuilt_at_rest: None,
             rules: BTreeMap::new(),
         };
@@ -329,7 +334,7 @@ impl fmt::Display for Plan {
         writeln!(f, "{:?}\n{:?}", self.tuning, self.weather)?;
         writeln!(f, "true clocks: {true_clocks}, commits within {commit_delay} ms, logs kept for {retention} ms")?;
         writeln!(f, "archive: {}, unruly sensors: {}", self.has_archive, self.unruly_sensors)?;
-        self.questions.iter().try_for_each(|(name, question)| writeln!(f, "{name} = {:?}", question.text()))?;
+        self.questions.iter().try_for_each(|(name, it)| writeln!(f, "{name} = {:?}", self.query_text(name, it)))?;
         self.rules.iter().try_for_each(|(name, rule)| writeln!(f, "{name} = {:?}", rule.text()))?;
         self.steps.iter().try_for_each(|(at, action)| writeln!(f, "at {at} ms: {action:?}"))?;
         self.rebuilt_at_rest.iter().try_for_each(|depot| writeln!(f, "at rest: d{depot} loses its disk"))

@@ -27,7 +27,8 @@ const CURSORS_WITHOUT_NOTE: usize = 2;
 
 /// So many seeds must between them meet each of these outcomes, and those of [`super::corrections`].
 const ENOUGH_SEEDS: u64 = 300;
-const OUTCOMES: [&str; 7] = [
+const OUTCOMES: [&str; 8] = [
+    "alarms_cleared",
     "readings_late",
     "readings_pending",
     "ranges_lost",
@@ -180,6 +181,7 @@ fn check_rest(world: &mut World) -> Result<()> {
     world.check_all_archived()?;
     world.check_depots_lists()?;
     world.check_pages()?;
+    world.check_alarms()?;
     world.control.state.audit_allowances(true).map_err(|why| anyhow!("allowance has leaked: {why}"))?;
     world.check_all_copied()
 }
@@ -223,6 +225,7 @@ fn count(world: &mut World) -> Counts {
         .chain(world.correction_outcomes())
         .chain(world.hub_copies.outcomes())
         .chain(oracle.excursions.outcomes())
+        .chain(world.alarms.outcomes())
         .chain(world.on_call.iter().flat_map(OnCall::outcomes))
         .map(|(name, count)| (name.to_owned(), count))
         .collect();

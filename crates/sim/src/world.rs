@@ -16,6 +16,7 @@ use tiertrack_root::{Command, Outcome};
 use tiertrack_store::{Health, Reply, RequestId};
 
 use super::action::Action;
+use super::alarms::Alarms;
 use super::archive::Store;
 use super::clock::{Clock, EPOCH, Instant, NEVER};
 use super::control::{ControlRoom, Root};
@@ -76,6 +77,7 @@ pub struct World {
     /// Rewrites one node's messages. The promises are then not checked, since they assume honest nodes.
     pub forger: Option<Forger>,
     pub on_call: Option<OnCall>,
+    pub alarms: Alarms,
     /// Whoever drives it checks its answers, and the oracle does not.
     pub has_own_checker: bool,
     pub faulted_at: Option<Instant>,
@@ -114,7 +116,7 @@ impl World {
     pub fn new(plan: Plan, trace: bool) -> Result<World> {
         let trace = trace || (cfg!(test) && std::env::var_os("TRACE").is_some());
         let mut rng = Rng::with_seed(plan.seed);
-        let queries = plan.questions.iter().map(|(name, question)| (name.clone(), question.text())).collect();
+        let queries = plan.questions.iter().map(|(name, it)| (name.clone(), plan.query_text(name, it))).collect();
         let rules = plan.rules.iter().map(|(name, rule)| (name.clone(), plan.text_of(rule))).collect();
         let catalog = Box::new(Catalog::found(&plan.roster.fleet(), &queries)?.with_rules(&rules)?);
         let founding = Command::Found { catalog, tuning: plan.tuning, admin: [255; 32], time: EPOCH };
@@ -130,6 +132,7 @@ impl World {
             copies: BTreeMap::new(),
             forger: None,
             on_call: plan.has_pagers.then(|| OnCall::new(plan.seed)),
+            alarms: Alarms::default(),
             has_own_checker: false,
             faulted_at: None,
             store: Store::new(plan.seed),
@@ -201,7 +204,7 @@ impl World {
                 Due::Network => {
                     self.net.advance(self.now).map_or(Ok(()), |(node, arrival)| self.step(node, arrival))?
                 }
-                Due::Commit => self.commit().and_then(|()| self.page())?,
+                Due::Commit => self.commit().and_then(|()| self.page()).and_then(|()| self.judge_alarms())?,
                 Due::Heartbeat => {
                     let effects = self.control.send_heartbeats(self.now);
                     self.perform_at_roots(effects)?;

@@ -27,7 +27,9 @@ pub fn state(snapshot: &[u8]) -> Result<State, Error> {
         let fleet = fleets.range(..=old.cursor.version).next_back().copied().unwrap_or(0);
         DepotParts {
             cursor: Cursor { fleet, ..cursor(old.cursor) },
-            silent: Silent(old.silent.into_iter().map(|(no, since)| (no, Silence { since, is_behind: false })).collect()),
+            silent: Silent(
+                old.silent.into_iter().map(|(no, since)| (no, Silence { since, is_behind: false })).collect(),
+            ),
             via: old.via,
             reset_at: old.reset_at,
             forgotten: old.forgotten,

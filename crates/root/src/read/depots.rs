@@ -197,7 +197,8 @@ impl SilentSensors {
         let outgoing: HashSet<_> = outgoing.map(|sensor| &sensor.name).collect();
         let unknown = (known.len() as SensorNo..=SensorNo::MAX).zip(unknown);
         let unknown = unknown.filter(|(_, sensor)| sensor.retired.is_none() && !outgoing.contains(&sensor.name));
-        let all = self.reported.0.iter().map(|(&no, &it)| (no, it)).chain(unknown.map(|(no, _)| (no, Silence::default())));
+        let all =
+            self.reported.0.iter().map(|(&no, &it)| (no, it)).chain(unknown.map(|(no, _)| (no, Silence::default())));
         let mut all = Box::from_iter(all.map(|(no, Silence { since, is_behind })| {
             // A quiet depot lists them as soon as any other, and they have its leeway from then. But the true age of a reading from before
             // a restart is not known.

@@ -6,6 +6,7 @@
 //! Once its bug is fixed, take away its `should_panic`, its prefix and its file in `docs/known-issues`.
 
 mod absent_neighbours;
+mod alarms;
 mod answers;
 mod archive;
 mod arrears;

@@ -1,0 +1,265 @@
+//! Which alarms must be raised and which must not, from the words of the manual. It takes the answers as true, since they have judges of their own.
+//!
+//! "`breached`: the whole interval is past the limit. `possibly_breached`: any of it is." "Every window is judged, however late it is filled in."
+//! "Only current data" clears one. Too few readings are "not raised at all unless the row had a sensor".
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use tiertrack_protocol::answers::{Answer, Answers, Row};
+use tiertrack_query::{Millis, QueryId, Time};
+use tiertrack_root::{Episode, RowName, State, Trouble, Verdicts};
+
+use super::Limits;
+use crate::clock::Instant;
+use crate::oracle::Oracle;
+use crate::plan::Plan;
+use crate::question::{Aggregate, Question};
+
+/// The longest that any alarm here waits, and some rounds more.
+const RAISED_WITHIN: Millis = 70_000;
+/// The 5 s that a new sensor is given, and a round or two.
+const WARM_UP: Millis = 10_000;
+/// Rounds that are further apart than this, by either clock, show nothing of the time between.
+const LONGEST_GAP: Millis = 5000;
+
+type Group = BTreeMap<String, String>;
+
+pub struct Scene<'a> {
+    pub at: Instant,
+    pub answers: &'a Answers,
+    pub state: &'a State,
+    pub oracle: &'a Oracle,
+    pub plan: &'a Plan,
+}
+
+/// A query that has limits.
+struct Watched<'a> {
+    answer: &'a Answer,
+    question: &'a Question,
+    limits: Limits,
+    /// The groups that have a sensor in the fleet.
+    working: BTreeSet<Group>,
+}
+
+impl<'a> Scene<'a> {
+    fn watched(&self) -> BTreeMap<&'a str, Watched<'a>> {
+        let roster = self.oracle.roster_at_roots();
+        let watch = |answer: &'a Answer| {
+            let (question, &limits) = (self.oracle.question(&answer.query), self.plan.limits.get(&answer.query)?);
+            let sensors = roster.working_depots().flat_map(|depot| &roster.depots[depot].sensors);
+            let groups = sensors.filter(|it| !it.retired).filter_map(|it| question.group_of(&it.labels));
+            let named = |texts| question.group_by.iter().map(|column| column.name().to_owned()).zip(texts).collect();
+            let watched = Watched { answer, question, limits, working: groups.map(named).collect() };
+            question.ranking.is_none().then_some((answer.query.as_str(), watched))
+        };
+        self.answers.answers.iter().filter_map(watch).collect()
+    }
+
+    fn is_stale(&self, depot: &str) -> Option<bool> {
+        self.answers.sources.iter().find(|it| it.depot == depot).map(|it| it.stale)
+    }
+}
+
+impl Watched<'_> {
+    fn tumbles(&self) -> bool {
+        self.question.every.is_some() && self.question.over.is_none()
+    }
+
+    /// Oldest first.
+    fn rows(&self, group: &Group) -> impl DoubleEndedIterator<Item = &Row> {
+        self.answer.rows.iter().filter(move |row| *row.group == *group)
+    }
+
+    fn is_past(&self, row: &Row, certainly: bool) -> bool {
+        let (low, high) = (row.low.unwrap_or(f64::MIN), row.high.unwrap_or(f64::MAX));
+        let (least, most) = if certainly { (low, high) } else { (high, low) };
+        let Limits { above, below } = self.limits;
+        row.value.is_some() && (above.is_some_and(|it| least > it) || below.is_some_and(|it| most < it))
+    }
+
+    fn end_of(&self, row: &Row) -> Option<Time> {
+        row.window_end.or(Some(row.window? + self.question.every?))
+    }
+}
+
+fn breach_of(trouble: &Trouble) -> Option<(&RowName, bool)> {
+    match trouble {
+        Trouble::Breached(row) => Some((row, true)),
+        Trouble::PossiblyBreached(row) => Some((row, false)),
+        _ => None,
+    }
+}
+
+/// A stretch of rounds in all of which a group had a sensor and had been reported on, or in all of which it had no sensor.
+struct Stretch {
+    is_present: bool,
+    from: Time,
+    to: Time,
+    /// The critical alarms that it raised.
+    raised: BTreeSet<Trouble>,
+}
+
+#[derive(Default)]
+pub struct Judge {
+    /// The last round's instant, time and version of the state.
+    last: (Instant, Time, u64),
+    stretches: BTreeMap<(QueryId, Group), Vec<Stretch>>,
+    /// Since when each trouble has been seen in every round, with no alarm.
+    unraised: BTreeMap<Trouble, Instant>,
+    /// Of rows.
+    raised: u64,
+    cleared: u64,
+    late_windows: u64,
+}
+
+impl Judge {
+    pub fn check_round(&mut self, verdicts: &Verdicts, scene: &Scene) -> Result<()> {
+        let (watched, &Answers { time, version, .. }) = (scene.watched(), scene.answers);
+        let last = std::mem::replace(&mut self.last, (scene.at, time, version));
+        if version <= last.2 || time < last.1 {
+            // The roots have been restored, or their time has stepped back.
+            self.stretches.clear();
+        }
+        let follows_on = scene.at - last.0 <= LONGEST_GAP && (0..=LONGEST_GAP).contains(&(time - last.1));
+        watched.values().for_each(|query| self.follow_groups(query, time, follows_on));
+        self.check_raised(verdicts, &watched, scene)?;
+        self.check_windows(verdicts, &watched)?;
+        self.check_cleared(verdicts, &watched, scene)?;
+        self.check_none_is_missed(&watched, scene, follows_on)
+    }
+
+    fn follow_groups(&mut self, query: &Watched, time: Time, follows_on: bool) {
+        for row in BTreeMap::from_iter(query.answer.rows.iter().map(|row| (&row.group, row))).into_values() {
+            let is_present = query.working.contains(&*row.group);
+            let stretches = self.stretches.entry((query.answer.id, (*row.group).clone())).or_default();
+            match stretches.last_mut().filter(|it| it.is_present == is_present && it.to >= time - LONGEST_GAP) {
+                _ if is_present && row.covered_to.is_none() => {}
+                Some(stretch) if follows_on => stretch.to = time,
+                _ => stretches.push(Stretch { is_present, from: time, to: time, raised: BTreeSet::new() }),
+            }
+        }
+    }
+
+    fn was(&self, is_present: bool, query: &Watched, row: &Row, (from, to): (Time, Time)) -> bool {
+        let mut stretches = self.stretches.get(&(query.answer.id, (*row.group).clone())).into_iter().flatten();
+        stretches.any(|it| it.is_present == is_present && it.from + WARM_UP <= from && to <= it.to)
+    }
+
+    fn check_raised(&mut self, verdicts: &Verdicts, watched: &BTreeMap<&str, Watched>, scene: &Scene) -> Result<()> {
+        for (trouble, reason) in &verdicts.raise {
+            if let Trouble::Stale(depot) = trouble {
+                ensure!(scene.is_stale(depot) == Some(true), "a false alarm is raised: {trouble:?}, {reason}");
+            }
+            let Some((name, certainly)) = breach_of(trouble) else { continue };
+            let query = &watched[name.query.as_str()];
+            self.raised += 1;
+            if query.question.over.is_some() && !query.working.contains(&name.group) {
+                // Its last row is not among the answers.
+                let stretch =
+                    self.stretches.get_mut(&(query.answer.id, name.group.clone())).and_then(|it| it.last_mut());
+                let has_stood =
+                    |it: &Stretch| scene.state.alarms().get(trouble).is_some_and(|last| last.raised_at >= it.from);
+                let is_again =
+                    stretch.is_some_and(|it| certainly && has_stood(it) & !it.raised.insert(trouble.clone()));
+                ensure!(!is_again, "a group that has left raises its alarm again: {trouble:?}, {reason}");
+                continue;
+            }
+            let is_past = query.rows(&name.group).any(|row| query.is_past(row, certainly));
+            ensure!(is_past || query.tumbles(), "a false alarm is raised: {trouble:?}, {reason}");
+        }
+        Ok(())
+    }
+
+    fn check_windows(&mut self, verdicts: &Verdicts, watched: &BTreeMap<&str, Watched>) -> Result<()> {
+        for breach in &verdicts.breaches {
+            let (name, certainly) = breach_of(&breach.trouble).expect("only rows have windows");
+            let query = &watched[name.query.as_str()];
+            for row in query.rows(&name.group).filter(|row| row.window.is_some_and(|it| breach.windows.contains(&it))) {
+                ensure!(query.is_past(row, certainly), "a false alarm is raised: {breach:?}, for {row:?}");
+                let (start, end) = row.window.zip(query.end_of(row)).expect("it has a window");
+                let is_short = query.question.aggregate == Aggregate::Count && row.low < query.limits.below;
+                let is_for_absence = is_short && self.was(false, query, row, (start, end));
+                ensure!(!is_for_absence, "a group is too low while it had no sensor: {breach:?}, for {row:?}");
+                self.late_windows += u64::from(end + 2 * WARM_UP < verdicts.time);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_cleared(&mut self, verdicts: &Verdicts, watched: &BTreeMap<&str, Watched>, scene: &Scene) -> Result<()> {
+        for trouble in verdicts.clear.iter().filter(|it| scene.state.alarms().get(it).is_some_and(Episode::stands)) {
+            if let Trouble::Stale(depot) = trouble {
+                ensure!(scene.is_stale(depot) != Some(true), "an alarm is cleared with no proof: {trouble:?}");
+            }
+            let Some((name, certainly)) = breach_of(trouble) else { continue };
+            let Some(query) = watched.get(name.query.as_str()).filter(|it| it.working.contains(&name.group)) else {
+                continue;
+            };
+            self.cleared += 1;
+            let row = query.rows(&name.group).next_back();
+            let is_current = row.is_some_and(|it| !it.held && it.stale_sources == 0 && it.covered_to.is_some());
+            // Each of two limits has an alarm of its own, and an open window is not yet too low.
+            let is_judged = name.limit.is_none() && !query.tumbles();
+            let is_past = row.is_some_and(|row| is_judged && query.is_past(row, certainly) && self.is_full(query, row));
+            ensure!(is_current && !is_past, "an alarm is cleared with no proof: {trouble:?}, by {row:?}");
+        }
+        Ok(())
+    }
+
+    /// Whether the group has been there for all of a row that does not tumble.
+    fn is_full(&self, query: &Watched, row: &Row) -> bool {
+        let (now, filled_from) = (self.last.1, query.answer.since.map_or(Time::MIN, |since| since + WARM_UP));
+        row.window.is_none_or(|start| start >= filled_from)
+            && self.was(true, query, row, (row.window.unwrap_or(now), now))
+    }
+
+    fn check_none_is_missed(
+        &mut self,
+        watched: &BTreeMap<&str, Watched>,
+        scene: &Scene,
+        follows_on: bool,
+    ) -> Result<()> {
+        let stale = scene.answers.sources.iter().filter(|it| it.stale).map(|it| Trouble::Stale(it.depot.to_string()));
+        let breached = watched.values().filter(|it| !it.tumbles()).flat_map(|query| {
+            let rows = query.answer.rows.iter().filter(|row| query.is_past(row, true) && self.is_full(query, row));
+            rows.map(|row| {
+                Trouble::Breached(RowName { group: (*row.group).clone(), ..RowName::whole(&query.answer.query) })
+            })
+        });
+        let standing = scene.state.alarms().iter().filter(|it| it.1.stands()).map(|(trouble, _)| match trouble {
+            Trouble::Breached(row) => Trouble::Breached(RowName { limit: None, ..row.clone() }),
+            other => other.clone(),
+        });
+        let standing = BTreeSet::from_iter(standing);
+        let since = |trouble: &Trouble| self.unraised.get(trouble).copied().filter(|_| follows_on).unwrap_or(scene.at);
+        let unraised = stale.chain(breached).filter(|it| !standing.contains(it)).map(|it| (since(&it), it));
+        self.unraised = unraised.map(|(since, trouble)| (trouble, since)).collect();
+        let missed = self.unraised.iter().find(|(_, since)| scene.at - **since > RAISED_WITHIN);
+        ensure!(missed.is_none(), "an alarm is missed: {missed:?}");
+        Ok(())
+    }
+
+    pub fn check_no_window_is_missed(&self, scene: &Scene) -> Result<()> {
+        let record = scene.state.alarm_record();
+        for query in scene.watched().values().filter(|it| it.tumbles()) {
+            for row in query.answer.rows.iter().filter(|row| row.settled && query.is_past(row, true)) {
+                let (start, end) = row.window.zip(query.end_of(row)).expect("it has a window");
+                // A window is judged 15 s after its end at the latest.
+                if self.was(true, query, row, (start, end + 2 * WARM_UP)) {
+                    let mut episodes = record.latest.iter().chain(record.history().map(|it| (it.1, it.2)));
+                    let stood_for_it = episodes.any(|(trouble, episode)| {
+                        matches!(trouble, Trouble::Breached(it) if it.query == query.answer.query && it.group == *row.group)
+                            && episode.windows.as_ref().is_some_and(|windows| windows.contains(&start))
+                    });
+                    ensure!(stood_for_it, "a window's alarm is missed: {}, {row:?}", query.answer.query);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn outcomes(&self) -> [(&'static str, u64); 3] {
+        [("alarms_raised", self.raised), ("alarms_cleared", self.cleared), ("windows_breached_late", self.late_windows)]
+    }
+}
