@@ -64,6 +64,8 @@ pub struct Oracle {
     additions: BTreeMap<(usize, usize), (Version, Time)>,
     heard: Heard,
     version: u64,
+    /// The furthest that the network's time has been ahead of the truth.
+    greatest_lead: Time,
     /// The version that last changed the fleet.
     pub fleet: Version,
     /// Bits by depot: those that were last listed as retired.
@@ -91,6 +93,7 @@ impl Oracle {
             additions: BTreeMap::new(),
             heard: BTreeMap::new(),
             version: 0,
+            greatest_lead: 0,
             fleet: 0,
             released: 0,
             slow_sensors_not_silent: 0,
@@ -109,6 +112,7 @@ impl Oracle {
     pub fn check(&mut self, now: Instant, state: &State, answers: &Answers, all: bool, demands: Demands) -> Result<()> {
         ensure!(answers.version >= self.version, "the version moved backward: from {}", self.version);
         self.version = answers.version;
+        self.greatest_lead = self.greatest_lead.max(answers.time - crate::clock::EPOCH - now);
         self.roll_forward(state);
         for (depot, entry) in state.catalog().depots.iter().enumerate() {
             for (&no, &newest) in &entry.revived {
@@ -246,10 +250,9 @@ impl Oracle {
                 let dates = [last.logged_at, crate::clock::EPOCH + last.at, time - (now - last.at)];
                 let is_late = |date: Time, grace: Time| date - last.reading.time > BEHIND_AFTER + grace;
                 let is_sure = dates.iter().all(|&date| is_late(date - 10_000, most));
-                let may_be = is_late(last.logged_at, least) && dates[1..].iter().any(|&it| is_late(it + 10_000, least));
-                let is_old = is_late(time, least);
+                let may_be = is_late(dates[0].min(crate::clock::EPOCH + now + self.greatest_lead + 10_000), least);
                 ensure!(is_behind || !is_sure, "a sensor that is behind is not silent: {name} last sent {last:?}");
-                ensure!(!is_behind || may_be || is_old, "a prompt sensor is behind: {name} last sent {last:?}");
+                ensure!(!is_behind || may_be, "a prompt sensor is behind: {name} last sent {last:?}");
             }
             match source.silent.get(name) {
                 Some(&since) => {

@@ -323,14 +323,6 @@ impl AlarmRecord {
         self.reported.get(&trouble.on_side(side)).is_some_and(|moments| moments.overlaps(&(time..Time::MAX)))
     }
 
-    /// Call before such an alarm is cleared.
-    fn note_sliding_breach(&mut self, trouble: &Trouble, time: Time) {
-        let episode = self.latest.get(trouble).filter(|it| it.stands() && !it.has_eased());
-        if let Some(side) = episode.and_then(|it| Side::named_in(&it.reason)) {
-            self.reported.insert(trouble.on_side(side), std::iter::once(time..time + 1).collect());
-        }
-    }
-
     /// Ended episodes, newest first, each with a number that never changes.
     pub fn history(&self) -> impl Iterator<Item = (u64, &Trouble, &Episode)> {
         let numbered = self.history.iter().enumerate().rev();
@@ -435,13 +427,30 @@ impl State {
         if !self.excursions.is_awaited() {
             self.alarms.give_up_old_alerts(verdicts.time);
         }
-        for trouble in &verdicts.clear {
-            let Subject::Row(row) = trouble.describe().subject else { continue };
-            if self.catalog.query(&row.query).is_some_and(|(_, query)| query.over.is_some()) {
-                self.alarms.note_sliding_breach(trouble, verdicts.time);
-            }
-        }
+        let ends = verdicts.clear.iter().filter_map(|it| Some((it, self.alarms.latest.get(it)?, verdicts.time)));
+        let marks = self.marks_of_sliding(ends.filter(|(_, episode, _)| episode.stands() && !episode.has_eased()));
+        self.alarms.reported.extend(marks);
         self.alarms.apply(verdicts);
+    }
+
+    /// What `reported` keeps of those among these ends of alarms that are for sliding rows. The last for each row counts.
+    fn marks_of_sliding<'a>(
+        &self,
+        ends: impl Iterator<Item = (&'a Trouble, &'a Episode, Time)>,
+    ) -> Vec<(Trouble, RangeSet<Time>)> {
+        let mark = |(trouble, episode, time): (&Trouble, &Episode, Time)| {
+            let Subject::Row(row) = trouble.describe().subject else { return None };
+            self.catalog.query(&row.query)?.1.over?;
+            Some((trouble.on_side(Side::named_in(&episode.reason)?), std::iter::once(time..time + 1).collect()))
+        };
+        ends.filter_map(mark).collect()
+    }
+
+    /// Releases up to 0.5.0 knew those only from the history.
+    pub(super) fn mark_past_sliding_alarms(&mut self) {
+        let ends = self.alarms.history.iter().filter_map(|(trouble, it)| Some((trouble, it, it.cleared_at?)));
+        let marks = self.marks_of_sliding(ends);
+        self.alarms.reported.extend(marks);
     }
 
     /// That a window was reported says nothing of another query's windows, nor of what is yet to come under another limit.

@@ -22,5 +22,6 @@ impl State {
         if self.catalog.note_forgotten_moves(|left| depots[left as usize].reported.cursor.newest.max(now)) {
             *self = std::mem::take(self).rederived();
         }
+        self.mark_past_sliding_alarms();
     }
 }

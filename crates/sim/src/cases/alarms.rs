@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use tiertrack_query::{Millis, Reading, Time};
 use tiertrack_root::{Command, RowName, Trouble, Verdicts};
 
-use super::fixtures::{CUT, MEND, count, hushed, now, plan, play, source};
+use super::fixtures::{CUT, MEND, count, hushed, now, plan, play, running, source};
 use crate::action::Action;
 use crate::alarms::Limits;
 use crate::clock::HOUR;
@@ -18,9 +18,13 @@ const WARM: i64 = 9000;
 const COLD: i64 = 1000;
 
 /// The second depot has a row of its own.
-fn watching(question: Question, limits: Limits) -> World {
+fn limited(question: Question, limits: Limits) -> Plan {
     let questions = [("q0".into(), Question { group_by: vec![Column::Depot], ..question })].into();
-    hushed(Plan { questions, limits: [("q0".into(), limits)].into(), ..plan() })
+    Plan { questions, limits: [("q0".into(), limits)].into(), ..plan() }
+}
+
+fn watching(question: Question, limits: Limits) -> World {
+    hushed(limited(question, limits))
 }
 
 fn above(limit: f64) -> Limits {
@@ -104,9 +108,7 @@ fn a_sliding_mean_is_raised_though_its_sensors_are_retired_before_their_depot_is
 
 #[test]
 fn a_group_that_has_a_sensor_again_is_not_too_low_for_the_time_between() {
-    let mut world = watching(count(10_000), Limits { above: None, below: Some(0.5) });
-    world.feeding = true;
-    world.run_for(90_000).unwrap();
+    let mut world = running(limited(count(10_000), Limits { above: None, below: Some(0.5) }));
     play(&mut world, &[0, 1].map(|sensor| (Action::RetireSensor { depot: 1, sensor }, 25_000)));
     let since = now(&world);
     play(&mut world, &[(Action::AddSensor { depot: 1 }, 60_000)]);
@@ -118,12 +120,14 @@ fn a_group_that_has_a_sensor_again_is_not_too_low_for_the_time_between() {
 fn the_judge_notices_an_alarm_that_has_been_taken_away() {
     let mut world = watching(warm(Question { every: None, ..count(0) }), above(0.5));
     let complaint = guard(|| {
-        for _ in 0..5000 {
+        for _ in 0..1000 {
             let time = now(&world);
             send(&mut world, time, WARM);
-            world.run_for(20)?;
-            let clear = vec![Trouble::Breached(row())];
-            world.control.apply(Command::Alarms(Verdicts { time: now(&world), clear, ..Verdicts::default() }));
+            world.run_for(100)?;
+            let verdicts = Verdicts { time, clear: vec![Trouble::Breached(row())], ..Verdicts::default() };
+            if stands(&world, Trouble::Breached(row())) == Some(true) {
+                world.control.administer(world.now, Command::Alarms(verdicts), None);
+            }
         }
         Ok(())
     });

@@ -133,6 +133,18 @@ fn an_alarm_that_stands_when_its_sensor_leaves_is_not_raised_again_however_much_
 }
 
 #[test]
+fn nor_is_it_after_an_upgrade() {
+    let mut story = Story::new("max", json!({"above": 5}));
+    story.enter(-1, 9);
+    story.judge_after(0);
+    story.retire();
+    story.judge_after(0);
+    story.leader.state.alarms.reported.clear();
+    story.leader.state.end_release_0_5();
+    assert_eq!(story.judge_after(0), 1);
+}
+
+#[test]
 fn nor_is_it_if_the_sensor_leaves_during_a_round() {
     let mut story = Story::new("max", json!({"above": 5}));
     story.enter(-1, 9);
