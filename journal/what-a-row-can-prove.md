@@ -55,3 +55,20 @@ can raise after it. An alarm whose row had been inside its limit since writes no
 
 Any 2xx passed for a delivery, so a proxy's "back in a moment" swallowed a breach. A reply must now be empty or JSON. Demanding a real status too would refuse the proxies that let only alerts through.
 So a success that is no status counts as a failure only at an address that has given a real one. A root that first leads during the outage, behind a proxy whose page is empty or JSON, has nothing to tell by.
+
+## A gateway that is hours behind
+
+Each of its readings is its sensor's newest, so none is late, and the row was `current` while nobody knew how warm the fridge was. Such a sensor is now `silent`, which already makes rows stale and keeps alarms standing.
+
+| Judged by | What happened |
+|---|---|
+| `logged_at` alone | Not built. A log stays ahead for days after one fast clock, and all its sensors would be silent |
+| The depot's best date | Four simulated cases failed, in which the roots' time steps an hour ahead. Every sensor of the fleet fell silent |
+| **The earlier of that date and the depot's own clock** | Chosen. A depot whose clock is as slow as its gateway is behind misses it, and has the alarm `clock` |
+
+`silent` gives each sensor's last log time, so such a sensor costs a few bits in each report that has a reading of it. It needs a bit of its own too, or a quiet depot's would never be shown: those wait for the sensor to stop.
+
+## In the simulator
+
+The judge of alarms was in the daemon, where no seed reached it. It is now in `root`, and one seed in eight has a world with limits. The first 400 such worlds raised 4,579 alarms on rows and cleared 1,176,
+and found nothing wrong in it after the fixes above.

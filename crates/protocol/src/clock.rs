@@ -128,9 +128,9 @@ impl LogClock {
         if wall <= log + LONGEST_DOWNTIME || log < YEAR_2000 { log.max(wall) } else { log }
     }
 
-    /// How far log time is ahead of the [date](LogClock::date).
+    /// How far log time may be ahead of the truth: of the [date](LogClock::date), or of the wall clock, in case it is the roots that are fast.
     pub fn lead(self, now: Now) -> i64 {
-        (self.at(now) - self.date(now)).max(0)
+        (self.at(now) - self.date(now).min(now.wall.to_time())).max(0)
     }
 
     /// The likeliest true time. Log time is not that while it comes back from a wrong clock, or has yet to follow the root.

@@ -156,7 +156,8 @@ impl Oracle {
             if released >> depot & 1 == 1 {
                 ensure!(is_retired, "a working depot is listed as retired: {source:?}");
             } else {
-                self.check_staleness(depot, source, now, answers.time).with_context(|| format!("{source:?}"))?;
+                let dates = (answers.time, 1000 * Time::from(state.cursor(depot as DepotId).clock_error));
+                self.check_staleness(depot, source, now, dates).with_context(|| format!("{source:?}"))?;
                 ensure!(!source.stale || demands.fresh >> depot & 1 == 0, "a depot with a path is stale: {source:?}");
                 // "It may turn true from 6 s."
                 let truth = &self.truths[depot];
@@ -225,7 +226,13 @@ impl Oracle {
     }
 
     /// Promise 4, both by the times that are shown and by the time that has really passed.
-    fn check_staleness(&mut self, depot: usize, source: &Source, now: Instant, time: Time) -> Result<()> {
+    fn check_staleness(
+        &mut self,
+        depot: usize,
+        source: &Source,
+        now: Instant,
+        (time, clock_error): (Time, Time),
+    ) -> Result<()> {
         let (truth, limit) = (&self.truths[depot], source.stale_after.as_millis());
         if source.stale {
             return Ok(());
@@ -247,7 +254,8 @@ impl Oracle {
             // after its own time." Clocks that disagree on the date leave that open.
             let is_behind = source.behind.contains(name);
             if let Some(last) = last {
-                let dates = [last.logged_at, crate::clock::EPOCH + last.at, time - (now - last.at)];
+                let dates =
+                    [last.logged_at, crate::clock::EPOCH + last.at, time + clock_error.min(0) - (now - last.at)];
                 let is_late = |date: Time, grace: Time| date - last.reading.time > BEHIND_AFTER + grace;
                 let is_sure = dates.iter().all(|&date| is_late(date - 10_000, most));
                 let may_be = is_late(dates[0].min(crate::clock::EPOCH + now + self.greatest_lead + 10_000), least);
