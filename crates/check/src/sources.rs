@@ -14,6 +14,8 @@ use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER, WORST_TIME_ERROR, losses, th
 
 /// The earliest that a source may be shown as stale.
 const MAY_BE_STALE_AFTER: Ms = 6000;
+/// A sensor is silent too if its newest reading was this old when it came, beyond what its period allows.
+const BEHIND_AFTER: Ms = 300_000;
 /// A sensor that logged this near to `covered_to` must not be listed as silent.
 const NOT_SILENT_WITHIN: Ms = 3000;
 
@@ -29,8 +31,8 @@ struct Case<'a> {
     ingress: &'a Ingress,
     /// When it had over an hour of readings to report.
     backlogs: &'a [Range<Ms>],
-    /// For each sensor, when each reading that was its newest was logged.
-    logged: HashMap<usize, Vec<Ms>>,
+    /// For each sensor, when each reading that was its newest was logged, and how old it then was.
+    logged: HashMap<usize, Vec<(Ms, Ms)>>,
     silences: Vec<Range<Ms>>,
     wrong_clocks: Vec<Range<Ms>>,
     wrong_root_clocks: Vec<Range<Ms>>,
@@ -49,7 +51,7 @@ pub fn check(
 ) {
     let mut logged: HashMap<_, _> = fleet.depots[depot].sensors.iter().map(|&sensor| (sensor, Vec::new())).collect();
     for (logged_at, reading, _) in history.arrivals(fleet).filter(|(.., is_newest)| *is_newest) {
-        logged.entry(reading.sensor).or_default().push(logged_at);
+        logged.entry(reading.sensor).or_default().push((logged_at, logged_at - reading.time));
     }
     let wrong_clocks = faults.wrong_clocks(Some(depot));
     let excused = watched.jumps();
@@ -211,7 +213,11 @@ impl Case<'_> {
         for (&sensor, times) in &self.logged {
             let is_working = self.fleet.sensors[sensor].steps.contains(&source.step);
             let grace = 2 * self.fleet.period(sensor).unwrap_or(0) + self.fleet.uploads_every(sensor).unwrap_or(0);
-            let last_logged = times[..times.partition_point(|&time| Some(time) <= source.covered_to)].last().copied();
+            let (last_logged, age) =
+                times[..times.partition_point(|it| Some(it.0) <= source.covered_to)].last().copied().unzip();
+            let is_behind = age > Some(BEHIND_AFTER + grace);
+            // A wrong clock leaves a log ahead for long afterwards.
+            let has_true_dates = self.wrong_clocks.is_empty() && self.wrong_root_clocks.is_empty();
             let evidence =
                 || format!("{} last logged at {last_logged:?}: {name} {source:?}", self.fleet.sensors[sensor].name());
             match source.silent.iter().find(|entry| entry.0 as usize == sensor) {
@@ -221,11 +227,12 @@ impl Case<'_> {
                 {
                     found.add(Kind::HiddenStale, *until, evidence);
                 }
+                None if is_working && is_behind && has_true_dates => found.add(Kind::HiddenStale, *until, evidence),
                 None => {}
                 Some((_, shown)) => {
                     let recent = last_logged.is_some_and(|time| Some(time + NOT_SILENT_WITHIN) >= source.covered_to);
                     let is_early = grace > 0 && last_logged.is_some_and(|time| first - time < grace);
-                    if recent || is_early || *shown != last_logged {
+                    if (recent || is_early) && !is_behind || *shown != last_logged {
                         found.add(Kind::WronglyStale, *until, evidence);
                     }
                 }
