@@ -22,6 +22,8 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 ## The other decisions
 
 **The protocol**
+- [The stages of a retirement](retirement-stages.md)
+- [Small causes of lost and misstated readings](small-causes.md)
 - [Maxima over `latest`: merged at the hub, or kept per depot?](extremes.md)
 - [Rows that were held for minutes](held-rows.md)
 - [How long a depot may count as fresh](leeway.md)

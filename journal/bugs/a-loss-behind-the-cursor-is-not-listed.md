@@ -12,4 +12,4 @@ To move `reset_at` back to the first pending reading was considered. One may be 
 
 **Cost.** The range stays listed if another disk later fills the hole, or if the cut held only what had counted.
 
-**What is left.** The loss is [dated after its readings](../../docs/known-issues/wrong/a-loss-behind-the-cursor-is-dated-too-late.md). `known_issue_a_loss_of_pending_readings_is_dated_after_they_were_logged` shows that for pending ones.
+**What is left.** The loss is dated after its readings (until [0.6](../small-causes.md)). `known_issue_a_loss_of_pending_readings_is_dated_after_they_were_logged` shows that for pending ones.

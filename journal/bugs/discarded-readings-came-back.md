@@ -9,7 +9,7 @@
 **Fix.** They keep how far the depot was covered then, and each warrant has that as `written_off_to`. The depot discards what it had kept by that log time before it judges any pending reading.
 What it kept later was never shown to the operator, and stays.
 
-**[What is left](../../docs/known-issues/wrong/a-discarded-reading-can-count-if-its-depot-crashes-as-it-is-brought-back.md).** The time is not in the depot's note. A depot that is brought back, and crashes between its welcome and its session, judges by itself until its next welcome.
+**What is left (until [0.6](../small-causes.md)).** The time is not in the depot's note. A depot that is brought back, and crashes between its welcome and its session, judges by itself until its next welcome.
 `known_issue_a_discarded_reading_counts_if_its_depot_crashes_just_after_it_is_brought_back` shows a reading count so. No fix has been tried. One is to save the time in the note, with the config.
 
 **Cost.** A field in the warrant, and one in the roots' record of a depot.

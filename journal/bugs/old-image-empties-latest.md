@@ -6,7 +6,7 @@
 
 **Cause.** `Latest::current` gives a stay's newest reading only to the number that it was logged under, which here is retired.
 
-**[Still open](../../docs/known-issues/wrong/an-old-images-reading-takes-a-relabelled-sensor-out-of-latest.md).** These were weighed from the code, and neither was built.
+**Still open (until [0.6](../small-causes.md)).** These were weighed from the code, and neither was built.
 
 | Option | Against |
 |---|---|

@@ -1,6 +1,6 @@
 # A slow clock that a depot and the roots share has true readings rejected
 
-It is [open](../../docs/known-issues/lost-or-doubled/a-slow-clock-that-the-roots-share-rejects-true-readings.md).
+It is open (until [0.6](../small-causes.md)).
 
 **Found by** a review of what the documents called limits.
 

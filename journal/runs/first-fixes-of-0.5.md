@@ -15,7 +15,7 @@ Reading found nearly all of them. None tried certificates, replacing a root, or 
 ## Second readings
 
 Each batch of fixes was then given to someone who had not written it. They found nine bugs that fixes had made. Five are fixed, and two went with a fix that was undone.
-One that is left is [a door that an upgrade leaves unlisted](../bugs/tightened-rule-misses-an-open-door.md). The other is that [a retired depot can raise an old alarm](../../docs/known-issues/wrong/a-retired-depot-that-turns-up-can-raise-an-old-alarm-again.md). Its fix stays, since the old bug lost readings.
+One that is left is [a door that an upgrade leaves unlisted](../bugs/tightened-rule-misses-an-open-door.md). The other is that a retired depot can raise an old alarm (until [0.6](../retirement-stages.md)). Its fix stays, since the old bug lost readings.
 
 - [Gateways](review-of-gateways.md)
 - [Retirements and disk errors](review-of-retirements-and-disk-errors.md)

@@ -82,13 +82,13 @@ class Truth:
         return self._ask(query, coverage, "NULL", f"time >= {start} AND time < {end}")
 
     def latest(self, query: Query, coverage: Coverage, fleets: dict[str, int]) -> Answer:
-        """A sensor is left out once its depot has a change that its newest reading was logged before."""
+        """A sensor is left out once its depot has a change, until it has had a newest reading under that."""
         outdated = " OR ".join(f"depot = '{depot}' AND outdated_by <= {fleet}" for depot, fleet in fleets.items())
-        return self._ask(query, coverage, "NULL", f"is_newest AND ({outdated}) IS NOT TRUE")
+        return self._ask(query, coverage, "NULL", f"({outdated}) IS NOT TRUE", "latest")
 
-    def _ask(self, query: Query, coverage: Coverage, window: str, among: str) -> Answer:
+    def _ask(self, query: Query, coverage: Coverage, window: str, among: str, table: str = "readings") -> Answer:
         sql = (
-            f"SELECT {window} AS start, {query.group}, {', '.join(query.items)} FROM readings"
+            f"SELECT {window} AS start, {query.group}, {', '.join(query.items)} FROM {table}"
             f" WHERE {among} AND ({query.where or 'TRUE'}) GROUP BY start, {query.group}"
         )
         for theirs, sqlites in DIALECT.items():
@@ -112,4 +112,11 @@ class Truth:
                 CREATE TABLE readings AS
                 SELECT *, lag(value) OVER stay AS previous, (time - lag(time) OVER stay) / 1000.0 AS elapsed,
                        lead(time) OVER stay IS NULL AS is_newest
-                FROM log WHERE {covered} WINDOW stay AS (PARTITION BY sensor, depot ORDER BY time)""")
+                FROM log WHERE {covered} WINDOW stay AS (PARTITION BY sensor, depot ORDER BY time);
+                DROP TABLE IF EXISTS latest;
+                CREATE TABLE latest AS SELECT * FROM readings WHERE is_newest;
+                UPDATE latest SET (kind, customer, max_c, outdated_by) = (new.kind, new.customer, new.max_c, NULL)
+                FROM (SELECT *, min(logged_at) OVER later AS passed_at FROM readings
+                      WINDOW later AS (PARTITION BY sensor, depot ORDER BY time DESC)) AS new
+                WHERE (new.sensor, new.depot) = (latest.sensor, latest.depot) AND latest.outdated_by
+                      AND new.outdated_by IS NULL AND new.passed_at = new.logged_at""")

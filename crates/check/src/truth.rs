@@ -9,7 +9,7 @@
 //!
 //! A late reading gives the one after it another `previous`. That one's piece is then taken back, and added as it is now.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Mutex;
 
@@ -144,6 +144,8 @@ type Paired = (Reading, Option<Reading>);
 struct Stays<'a> {
     fleet: &'a Fleet,
     by_name: HashMap<usize, BTreeMap<Ms, Reading>>,
+    /// The sensors that have had their name's newest reading. That is in `latest` under their labels, whichever it was logged under.
+    were_newest: HashSet<usize>,
 }
 
 impl Stays<'_> {
@@ -154,6 +156,8 @@ impl Stays<'_> {
         if let Some((_, &after)) = stay.range(reading.time..).next() {
             added.push((after, Some(reading)));
             replaced.push((after, before));
+        } else {
+            self.were_newest.insert(reading.sensor);
         }
         stay.insert(reading.time, reading);
     }
@@ -163,8 +167,12 @@ impl Stays<'_> {
             let mut newest_first = stay.values().rev().copied();
             Some((newest_first.next()?, newest_first.next()))
         };
-        let all = self.by_name.values().filter_map(newest);
-        all.filter(|(reading, _)| self.fleet.sensors[reading.sensor].steps.contains(&step)).collect()
+        let working = self.were_newest.iter().filter(|&&it| self.fleet.sensors[it].steps.contains(&step));
+        let under_its_labels = |&sensor: &usize| {
+            let (reading, previous) = newest(&self.by_name[&self.fleet.name_of(sensor)])?;
+            Some((Reading { sensor, ..reading }, previous))
+        };
+        working.filter_map(under_its_labels).collect()
     }
 }
 
@@ -193,7 +201,7 @@ impl<'a> Truth<'a> {
     pub fn add(&self, depot: usize, history: &History) -> Result<()> {
         let db = sensor_table(self.fleet, self.fleet.depots[depot].sensors.iter().copied())?;
         let mut tables = Tables::new(&db, self.questions, depot as u32)?;
-        let mut stays = Stays { fleet: self.fleet, by_name: HashMap::new() };
+        let mut stays = Stays { fleet: self.fleet, by_name: HashMap::new(), were_newest: HashSet::new() };
         let mut windows: HashMap<Key, Piece> = HashMap::new();
         let mut done = 0;
         let mut pieces = Vec::new();

@@ -11,7 +11,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::HOLE_AFTER;
+use tiertrack_protocol::timing::{HOLE_AFTER, RELAY_RETRY, RELAY_TIMEOUT};
 use tiertrack_protocol::{Cursor, Now};
 use tiertrack_query::{Base, Batch, Facts, Gap, Log, Mark, Millis, Record, Time, Tip, is_gone};
 
@@ -29,6 +29,9 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(300);
 const WRITE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// How long one old reading may hold up the live ones in its batch. It outlasts a fetch that finds nothing.
 const LONGEST_REFUSAL: Duration = HOLE_AFTER.plus(Duration::from_secs(3));
+/// Log that was fetched may have expired, and whoever needed it has yet to ask again. The slowest to do so is another depot, with a
+/// moved sensor's readings. This outlasts two of its tries.
+const FETCHED_IS_KEPT: Duration = RELAY_TIMEOUT.plus(RELAY_RETRY.1).times(2);
 
 /// Each gap is named by the mark at its end.
 #[derive(Default)]
@@ -40,6 +43,7 @@ pub(super) struct Holes {
     unwritten: BTreeSet<Mark>,
     /// Those whose last fetch waits, or has waited, for every hub. A session ends that.
     insisted: BTreeSet<Mark>,
+    filled_at: Option<Mono>,
     /// When intake was first refused for the fetches that are running.
     refusing_since: Option<Mono>,
     /// The last that a late reading was logged beside. Its run may reach into that, so reports wait while it is fetched.
@@ -55,6 +59,15 @@ impl Holes {
 
     pub fn holds_report(&self) -> bool {
         self.beside_late.is_some_and(|end| self.fetching.contains_key(&end) && !self.has_had(end))
+    }
+
+    /// Whether trimming has to wait.
+    pub fn keeps_what_was_fetched(&self, mono: Mono) -> bool {
+        self.filled_at.is_some_and(|at| mono - at < FETCHED_IS_KEPT)
+    }
+
+    pub fn is_fetching(&self, end: Mark) -> bool {
+        self.fetching.contains_key(&end)
     }
 
     /// Whether nobody has supplied the log that ends there, and nothing has come within reach since.
@@ -112,6 +125,11 @@ impl<L: Log> Depot<L> {
         self.fetch_even_if_expired(from.max(self.clock.at(now).saturating_sub(self.retention)), to)
     }
 
+    /// As [`Depot::fetch_gap`], if hubs may still have it and there is room for it.
+    pub(super) fn fetch_from_hubs(&mut self, now: Now, gap: Gap) -> bool {
+        gap.to >= self.clock.at(now).saturating_sub(REFILLED) && !self.log.is_short_of_room() && self.fetch_gap(gap)
+    }
+
     pub(crate) fn fetch_even_if_expired(&mut self, from: Time, to: Time) -> bool {
         let is_wanted = |gap: &Gap| gap.after < to && from <= gap.to && !self.holes.has(gap.end);
         let gap = self.log.gaps().into_iter().rfind(is_wanted).filter(|_| !self.log.is_short_of_room());
@@ -151,6 +169,7 @@ impl<L: Log> Depot<L> {
                 .and_then(|it| it.map_or(Ok(false), |it| self.fill(&it.0, it.1)))
             {
                 Ok(true) => {
+                    self.holes.filled_at = Some(now.mono);
                     // A hub passes over what a depot lacks, and looks again only in a new session.
                     if self.log.gaps().len() < gaps {
                         self.end_session(now.mono);

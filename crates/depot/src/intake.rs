@@ -14,7 +14,7 @@ use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_protocol::{LogId, Now};
 
 /// Why a reading from the future is rejected.
-pub const EARLY: &str = "more than a minute ahead of the depot's clock";
+pub(super) const EARLY: &str = "more than a minute ahead of the depot's clock";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Incoming<'a> {
@@ -79,7 +79,7 @@ impl<L: Log> Depot<L> {
         if self.is_retired() { Err(IntakeError::Retired) } else { self.check_can_settle() }
     }
 
-    fn is_retired(&self) -> bool {
+    pub(super) fn is_retired(&self) -> bool {
         self.config().is_some_and(|config| config.is_retired())
     }
 

@@ -193,6 +193,7 @@ pub struct Depot<L> {
     unnoted: Unnoted,
     pending: PendingIndex,
     judging: Judging,
+    open_order: Option<pending::Order>,
     errands: Errands,
     twins: moves::Twins,
     answering: Answering,
@@ -277,7 +278,8 @@ impl<L: Log> Depot<L> {
             late_senders: Default::default(),
             unnoted: Unnoted::default(),
             pending: PendingIndex::default(),
-            judging: Judging::default(),
+            judging: Judging::new(note.as_ref().and_then(|it| it.written_off_to)),
+            open_order: None,
             errands: Errands::default(),
             twins: Default::default(),
             answering: Answering::default(),
@@ -317,7 +319,7 @@ impl<L: Log> Depot<L> {
         if self.clock.is_tentative() {
             CLOCK_WAIT
         } else {
-            Duration::between(self.clock.at(now), self.sealed).clamp(Duration::ZERO, SEAL_LEASE)
+            Duration::between(self.clock.at(now), self.sealed).clamp(Duration::ZERO, 2 * SEAL_LEASE)
         }
     }
 
@@ -412,7 +414,7 @@ impl<L: Log> Depot<L> {
             &mut self.parents,
             &mut self.out,
         );
-        let supply_at = self.supply_if_due(now.mono);
+        let supply_at = self.supply_if_due(now);
         self.follow_cuts(now);
         if let Err(error) = self.snapshots.save_if_due(&mut self.log, self.confirmed) {
             tracing::warn!(%error, "cannot save the totals of open windows");

@@ -38,28 +38,29 @@ impl<L: Log> Depot<L> {
         self.log.gaps().into_iter().map(|gap| Ok((gap.after + 1, gap.to))).chain(cuts).collect()
     }
 
-    /// Whether damage may have taken readings that only this disk had, at log times which another disk's line has covered. That line has
+    /// The first log time from which damage may have taken readings that only this disk had, at log times which another disk's line has covered. That line has
     /// this `end` at `time`, and is the same as this one up to `shared`. If this disk `may_have_made_it`, only a gap's mark can show that.
-    pub(super) fn has_lost_its_own(
+    pub(super) fn first_lost_of_its_own(
         &self,
         now: Now,
         shared: Time,
         (end, time): (&Tip, Time),
         may_have_made_it: bool,
-    ) -> io::Result<bool> {
+    ) -> io::Result<Option<Time>> {
         let marks = self.boot_ends_of(end);
         let is_covered = |gap: &Gap| marks.iter().any(|it| it.boot == gap.end.boot && it.count >= gap.end.count);
         // What was trimmed had counted, perhaps more boots ago than a log remembers.
         let (harmless, own): (Vec<_>, _) =
             self.log.gaps().into_iter().partition(|gap| gap.after < 0 || is_covered(gap));
         if may_have_made_it {
-            return Ok(own.iter().any(|gap| shared < gap.to && gap.to <= time));
+            return Ok(own.iter().find(|gap| shared < gap.to && gap.to <= time).map(|gap| gap.after.max(shared) + 1));
         }
-        Ok(self.damage(now)?.into_iter().any(|(from, to)| {
+        let lost = self.damage(now)?.into_iter().filter(|&(from, to)| {
             from.max(shared + 1) <= to.min(time)
                 && harmless.iter().all(|gap| (gap.after + 1, gap.to) != (from, to))
                 && end.facts.lost.iter().all(|listed| listed.1 != to)
-        }))
+        });
+        Ok(lost.map(|(from, _)| from.max(shared + 1)).min())
     }
 
     pub(super) fn has_open_cut(&self) -> bool {

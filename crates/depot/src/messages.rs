@@ -133,12 +133,12 @@ impl<L: Log> Depot<L> {
         Ok(())
     }
 
-    /// Whether it holds records that it does not know to be covered. A copy that has none needs no turn, unless it is empty and so can
-    /// take no readings until it has had one.
+    /// Whether it holds records that it does not know to be covered. A copy that has none needs no turn, unless it is empty or
+    /// was told that it is retired, and so can take no readings until it has had one.
     fn has_waiting(&self) -> bool {
         let tip = self.log.tip();
         let mut times = tip.last.iter().flatten().map(|last| last.logged_at).chain(tip.facts.last_at);
-        self.log.last_time().is_none() || times.any(|time| time > self.confirmed)
+        self.log.last_time().is_none() || self.is_retired() || times.any(|time| time > self.confirmed)
     }
 
     pub(super) fn end_session(&mut self, mono: Mono) {

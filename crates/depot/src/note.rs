@@ -8,7 +8,7 @@ use tiertrack_protocol::calendar::Calendar;
 use tiertrack_protocol::message::Home;
 use tiertrack_protocol::warrant::Edition;
 use tiertrack_protocol::{DepotConfig, Now};
-use tiertrack_query::{Facts, FormerWait, Layout, Log, LogNumbers};
+use tiertrack_query::{Facts, FormerWait, Layout, Log, LogNumbers, Time};
 
 use super::former_profiles::waits_to_note;
 use super::numbering::Numbering;
@@ -34,6 +34,8 @@ pub struct SavedConfig {
     /// Oldest first.
     #[serde(default)]
     pub(super) former_waits: Vec<FormerWait>,
+    /// The readings that were pending by this log time have been discarded. The config may be one that would let them count.
+    pub(super) written_off_to: Option<Time>,
 }
 
 impl SavedConfig {
@@ -101,6 +103,7 @@ impl<L: Log> Depot<L> {
             homes: self.parents.homes(),
             edition: self.trust.edition,
             former_waits: waits_to_note(self.former_waits(), &self.numbering, &numbering, self.sealed),
+            written_off_to: self.judging.written_off_to(),
         };
         if self.note.as_ref() != Some(&note) {
             self.write_or_keep(&note)?;
@@ -156,6 +159,7 @@ mod tests {
         let note = SavedConfig {
             config: config(&catalog),
             former_waits: Vec::new(),
+            written_off_to: None,
             restore_id,
             inherited,
             calendar,

@@ -133,12 +133,14 @@ impl<L: Log> Depot<L> {
         end.advance(&batches)?;
         // No covered time can be listed as lost. Those readings would have been logged again at the next.
         let lists_next = matches!(records.first(), Some(&Record::Lost { from, .. }) if from == time + 1);
-        let has_lost_its_own = self.has_lost_its_own(now, shared, (&end.tip, time), is_same_disk)?;
-        let is_same_disk = is_same_disk && !has_lost_its_own;
-        if has_lost_its_own && !lists_next {
+        let first_lost = self.first_lost_of_its_own(now, shared, (&end.tip, time), is_same_disk)?;
+        if first_lost.is_some() && !lists_next {
             records.insert(0, Record::Lost { from: time + 1, to: time + 1 });
         }
-        records.extend((!is_same_disk).then_some(Record::Reset { at: time, noticed_at: self.clock.at(now) }));
+        // A gateway has to send again from before the first of them.
+        let resets = (!is_same_disk || first_lost.is_some()).then_some(time).into_iter();
+        let resets = resets.chain(first_lost.map(|first| (first - 1).max(0)));
+        records.extend(resets.map(|at| Record::Reset { at, noticed_at: self.clock.at(now) }));
         self.rebase(Switch { shared, base: Some(base), fetched: batches, sealed: time, records }, cursor)?;
         Ok(Rebuilding::Done)
     }

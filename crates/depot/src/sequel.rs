@@ -205,7 +205,7 @@ impl<L: Log> Depot<L> {
         end.advance(&switch.fetched)?;
         let mut passed = self.log.tip().facts.lost.iter().filter(|it| cursor.time < it.1 && it.1 <= switch.sealed);
         Ok(passed.any(|it| !end.tip.facts.lost.contains(it))
-            || self.has_lost_its_own(now, switch.shared, (&end.tip, switch.sealed), false)?)
+            || self.first_lost_of_its_own(now, switch.shared, (&end.tip, switch.sealed), false)?.is_some())
     }
 
     /// The batches, and the place in this line that they follow, if that is not before the cursor.

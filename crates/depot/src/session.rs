@@ -56,6 +56,7 @@ pub(super) struct Session {
     pub preview: Option<Preview>,
     pub former_ids: Option<FormerIds>,
     restore_id: u64,
+    latest_from: Version,
     pub owed: Owed,
     open_cache: OpenCache,
     /// The hub's copies.
@@ -101,8 +102,10 @@ impl Session {
     ) -> io::Result<(Session, DepotToHub)> {
         let layout = &numbering.layout;
         // The root may subtract these from another hub's part, so they must be just what went into that.
-        let (cursor, mut values) =
-            (welcome.cursor, evaluator.opened_under(log, welcome.cursor.version, welcome.cursor.fleet)?);
+        let (cursor, mut values) = (
+            welcome.cursor,
+            evaluator.opened_under(log, welcome.cursor.version, welcome.cursor.fleet.max(welcome.latest_from))?,
+        );
         let is_per_depot =
             |no: MeasureNo| layout.measures.get(no as usize).is_some_and(|m| welcome.tuning.is_per_depot(m.rule));
         values.retain(|key, _| !is_per_depot(key.id));
@@ -120,6 +123,7 @@ impl Session {
             preview: None,
             former_ids: None,
             restore_id: welcome.restore_id,
+            latest_from: welcome.latest_from,
             owed: Owed::new(cursor.filling, layout, welcome.heartbeat.may_fill),
             open_cache: OpenCache::default(),
             intervals: values.iter().chain(per_depot).map(|(&key, &span)| (key, span)).collect(),
@@ -427,7 +431,7 @@ impl Session {
             mark: Some(tip.mark),
             log: log_id,
             hole,
-            reset_at: self.resets.report(&tip.facts, time, time < to).or(old.reset_at),
+            reset_at: self.resets.report(&tip.facts, old.reset_at, time, time < to),
             damaged_files: log.damaged_files(),
             is_restored: old.is_restored && time < to && tip.mark != log.tip().mark,
             freshness: freshness(&self.numbering, &self.evaluator, fleet, self.lead),
@@ -443,9 +447,9 @@ impl Session {
         let beats = u32::try_from((Duration::between(old.time, time) + beat / 2) / beat).unwrap_or(u32::MAX);
         let terms = |no: MeasureNo| (measures[no as usize].rule, self.slices[no as usize]);
         let open = if layout.stale_after.is_quiet() {
-            self.evaluator.open(fleet)
+            self.evaluator.open(fleet.max(self.latest_from))
         } else {
-            self.open_cache.open(&self.evaluator, fleet)
+            self.open_cache.open(&self.evaluator, fleet.max(self.latest_from))
         };
         let changes = self.intervals.drifted(self.tuning.split, beats, &open, terms);
         self.intervals.advance(beats, &changes, |no| self.tuning.predicts(measures[no as usize].rule), |_, _, _| {});

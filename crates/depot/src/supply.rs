@@ -13,7 +13,7 @@ use tiertrack_protocol::authorship::sign_totals;
 use tiertrack_protocol::message::{DepotToHub, Wanted};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{BACKLOG_DELAYS_REPORT, CHUNK_EVERY, PIECE_RETRY, PIECE_TAKES, STALE_AFTER};
-use tiertrack_protocol::{Conn, Cursor};
+use tiertrack_protocol::{Conn, Cursor, Now};
 use tiertrack_query::{Base, Batch, Extract, Log, Mark, Stretch, Time};
 use tiertrack_records::Packer;
 use tiertrack_records::fetch::{Totals, TotalsId, TotalsPart};
@@ -144,9 +144,9 @@ impl Supplier {
 
 impl<L: Log> Depot<L> {
     /// Answers a hub that has asked for records. Returns when to call again.
-    pub(super) fn supply_if_due(&mut self, mono: Mono) -> Mono {
+    pub(super) fn supply_if_due(&mut self, now @ Now { mono, .. }: Now) -> Mono {
         self.tell_of_filled_gaps(mono);
-        let archived_on = self.archive_link();
+        let archived_on = self.archive_link().filter(|&conn| !self.fetches_for_archive(now, conn));
         let Depot { supplier, parents, session, .. } = self;
         supplier.asked.retain(|asker, _| parents.has(asker.0));
         // The uplink is for the hub that it reports to, and there for a backlog's entries first.
@@ -180,6 +180,13 @@ impl<L: Log> Depot<L> {
             }
         }
         self.supplier.next_at
+    }
+
+    /// What a hub asks for the archive is in no copy that it can read. Another hub's may have it, so a gap is sought before it is called gone.
+    fn fetches_for_archive(&mut self, now: Now, conn: Conn) -> bool {
+        let Some(wanted) = self.supplier.asked.get(&(conn, Purpose::Archive)) else { return false };
+        let gap = self.log.gaps().into_iter().find(|gap| gap.holds(wanted.after + 1));
+        gap.is_some_and(|gap| self.fetch_from_hubs(now, gap))
     }
 
     fn tell_of_filled_gaps(&mut self, mono: Mono) {

@@ -87,6 +87,9 @@ impl<L: Log> Depot<L> {
         if !is_full && now.mono - started_at < TRIM_EVERY && self.ageing.calendar.watched() / TRIM_EVERY == rounds {
             return;
         }
+        if !is_full && self.holes.keeps_what_was_fetched(now.mono) {
+            return;
+        }
         let outcome = self
             .trimmable(now, is_full)
             .and_then(|it| it.map_or(Ok(()), |(time, cursor)| self.trim(time, cursor, is_full)));

@@ -11,7 +11,8 @@ use crate::Now;
 use crate::cursor::END_OF_TIME;
 use crate::time::{ClockOffset, Duration, Mono};
 use crate::timing::{
-    CLOCK_TOLERANCE, CLOCKS_AGREE, DEPOT_CLOCK_WAIT, LONGEST_DOWNTIME, LONGEST_LEAP, ROOT_TIME_DELAY, SLOW_WALL_CLOCK,
+    CLOCK_TOLERANCE, CLOCKS_AGREE, DEPOT_CLOCK_WAIT, LONGEST_DOWNTIME, LONGEST_LEAP, ROOT_TIME_DELAY, SEAL_LEASE,
+    SLOW_WALL_CLOCK,
 };
 
 /// Two monotonic clocks are assumed to drift apart by less than one part in this many.
@@ -78,7 +79,8 @@ impl LogClock {
         let fits = |last: Time| (-SLOW_WALL_CLOCK..=LONGEST_DOWNTIME).contains(&Duration::between(last, wall));
         let is_set = wall >= YEAR_2000 && last_logged.is_some_and(fits);
         let last = last_logged.unwrap_or(0);
-        let start = if is_set { wall.max(last) } else { last };
+        // A log may end a lease ahead of a true clock, and that is waited for.
+        let start = if is_set && last <= wall + SEAL_LEASE { wall } else { last };
         if !is_set && last_logged.is_some() {
             tracing::warn!(wall, last, "the clock does not fit the log; taking no readings until a root is reached");
         }

@@ -269,6 +269,8 @@ pub struct Welcome {
     pub release: Option<crate::CoveredRelease>,
     /// As in the [`Place`]. A first report that ends just there makes the same backlog again.
     pub staged_through: Option<Time>,
+    /// As in the [`Place`].
+    pub latest_from: tiertrack_query::Version,
     /// For the config and `restore_id`.
     pub warrant: Option<Arc<Warrant>>,
 }
@@ -774,6 +776,9 @@ pub struct Place {
     pub release: Option<crate::CoveredRelease>,
     /// The time of the cursor that ends a backlog of its own, if the root has part of that.
     pub staged_through: Option<Time>,
+    /// Its values over `latest` are those of this version of the fleet, until its cursor has a later one. So the sensors of a retired depot
+    /// that was let go stay out, though its log has yet to hear that they are retired.
+    pub latest_from: tiertrack_query::Version,
     /// Left out of a refusal, and of the config of a depot that stands by.
     pub warrant: Option<Arc<Warrant>>,
 }

@@ -24,6 +24,9 @@ pub struct Chosen<S = SensorNo> {
 pub struct PendingList {
     /// How many this request has accepted or discarded.
     pub settled: u32,
+    /// How many of those it has counted though nobody in reach has the log in which they may have counted already.
+    #[serde(default)]
+    pub unchecked: u32,
     /// It stopped at its limit. Send it again for the rest.
     pub more: bool,
     /// How many are pending.

@@ -317,8 +317,10 @@ impl Ruling {
     /// Makes this the depot in hand, and takes its word for where the rule has ended, if that is where it may.
     fn place(&mut self, id: RuleId, depot: usize, state: &State, scene: &Scene) -> Result<()> {
         let (trail, truth) = (&mut self.trails[depot], &scene.truths[depot]);
-        if let Some(((ended, _), end)) =
-            self.ended.zip(trail.end.as_mut()).filter(|_| trail.until.is_none() && !trail.is_dropped)
+        if let Some(((ended, _), end)) = self
+            .ended
+            .zip(trail.end.as_mut())
+            .filter(|_| trail.until.is_none() && (!trail.is_dropped || trail.was_left_out))
         {
             let monitors = state.catalog().monitors(depot as DepotId);
             let mut own = monitors.iter().filter(|monitor| monitor.rule == id).peekable();

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
 pub enum Gap {
     /// A true reading was rejected by a clock that is behind, and that the root had confirmed:
-    /// `known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings`
+    /// `a_slow_clock_that_every_node_shares_rejects_true_readings_and_says_so`
     RejectedByWrongClock,
     /// A depot was covered past what confirms an excursion, and had yet to read the part of it from before its rule:
     /// `known_issue_a_depot_that_is_slow_to_read_a_rules_for_is_covered_past_an_excursion_that_is_not_listed`

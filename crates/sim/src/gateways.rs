@@ -170,9 +170,7 @@ impl World {
             let sensor = roster.depots[depot].sensors.get(usize::from(reading.sensor));
             let key = (sensor.context("an unknown sensor was logged")?.id, reading.time);
             ledger.write(key, reading.value, (!line.is_pending()).then_some(line.logged_at)).context(node)?;
-            if !line.is_from_the_future() {
-                site.holdings.add(key, line.logged_at);
-            }
+            site.holdings.add(key, line.logged_at);
             site.history_logged_at =
                 site.history_logged_at.max((reading.time < EPOCH + line.at - HOUR).then_some(line.logged_at));
         }

@@ -196,11 +196,6 @@ impl World {
     pub fn check_holes(&mut self) -> Result<()> {
         for depot in 0..self.control.state.catalog().depots.len() {
             let (cursor, node) = (self.control.state.cursor(depot as u32), Node::Depot(depot));
-            // The values of a retired depot that no hub could work out are dropped, so it breaks if it is brought back.
-            let is_let_go = self.oracle.truths[depot].is_let_go;
-            if !std::mem::replace(&mut self.sites[depot].is_let_go, is_let_go) && is_let_go {
-                self.sites[depot].may_break |= self.may_lack_a_copy(depot);
-            }
             let site = &mut self.sites[depot];
             if std::mem::replace(&mut site.judged_to, cursor.time) >= cursor.time {
                 continue;

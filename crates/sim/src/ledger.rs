@@ -23,7 +23,7 @@ pub struct Ledger {
     first_logged_at: HashMap<Key, Option<Time>>,
     /// What the covered logs have, as readings that count and as pending ones.
     counted: HashMap<Key, i64>,
-    kept: HashMap<Key, Option<Doubt>>,
+    kept: HashMap<Key, Doubt>,
     /// What counted at roots that have since been restored.
     once_counted: HashSet<Key>,
 }
@@ -61,8 +61,7 @@ impl Ledger {
         Ok(())
     }
 
-    /// It has no doubt if it may yet be rejected, once the depot is sure of the time.
-    pub fn keep(&mut self, key: Key, doubt: Option<Doubt>) {
+    pub fn keep(&mut self, key: Key, doubt: Doubt) {
         self.kept.insert(key, doubt);
     }
 
@@ -83,7 +82,7 @@ impl Ledger {
     /// Those that have been pending and do not count yet, each with the last reason.
     pub fn pending(&self) -> Vec<(Key, Doubt)> {
         let uncounted = self.kept.iter().filter(|it| !self.counted.contains_key(it.0));
-        let mut pending = Vec::from_iter(uncounted.filter_map(|(&key, &doubt)| Some((key, doubt?))));
+        let mut pending = Vec::from_iter(uncounted.map(|(&key, &doubt)| (key, doubt)));
         pending.sort_unstable_by_key(|it| it.0);
         pending
     }

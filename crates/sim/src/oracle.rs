@@ -152,6 +152,9 @@ impl Oracle {
             let made_at = truth.reached_at.map_or(answers.time, |at| crate::clock::EPOCH + at);
             truth.events.dates.note(cursor, made_at, answers.time);
             truth.is_let_go |= released >> depot & 1 == 1;
+            let retired_in = self.at_roots.depots[depot].sensors.iter().filter_map(|it| it.retired_in);
+            truth.left_latest_in =
+                retired_in.filter(|_| released >> depot & 1 == 1).fold(truth.left_latest_in, Ord::max);
             truth.receipts.check(source, &self.ledger)?;
             if released >> depot & 1 == 1 {
                 ensure!(is_retired, "a working depot is listed as retired: {source:?}");

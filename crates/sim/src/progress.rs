@@ -137,10 +137,11 @@ impl World {
                 self.shown.1.fresh >> depot & 1 == 1 && self.feeding && self.plan.true_clocks && !site.log().full;
             site.refusing_since.take_if(|_| !is_due);
             let since = site.refusing_since.unwrap_or(self.now);
-            // One with an empty disk can take nothing until its clone has had its turn.
+            // One with an empty disk, or that was told of a retirement, can take nothing until its clone has had its turn.
             let has_clone = self.copies.get(&depot).is_some_and(|copy| copy.site.process.is_some());
-            let patience =
-                PATIENCE + if has_clone && site.log().last_time().is_none() { OWNER_TURN.as_millis() } else { 0 };
+            let was_retired = site.process.as_ref().and_then(|it| it.config()).is_some_and(|it| it.is_retired());
+            let lacks_config = was_retired || site.log().last_time().is_none();
+            let patience = PATIENCE + if has_clone && lacks_config { OWNER_TURN.as_millis() } else { 0 };
             ensure!(self.now - since < patience, "a depot with a path takes no readings: d{depot}, since {since}");
         }
         Ok(())

@@ -424,7 +424,11 @@ impl Watch {
     fn over_latest(&self, depot: usize, sensors: &[usize], time: Time, scene: &Scene) -> Vec<i64> {
         let truth = &scene.truths[depot];
         let value = |&sensor: &usize| {
-            if scene.retirements.get(&(depot, sensor)).is_some_and(|&(version, _)| version <= truth.version_at(time)) {
+            if scene
+                .retirements
+                .get(&(depot, sensor))
+                .is_some_and(|&(version, _)| version <= truth.version_at(time).max(truth.left_latest_in))
+            {
                 return None;
             }
             let labels = &scene.roster.depots[depot].sensors[sensor].labels;

@@ -56,7 +56,6 @@ pub struct Site {
     /// The covered time up to which its holes have been judged, and whether it has since given up on one for good reason.
     pub judged_to: Time,
     pub may_break: bool,
-    pub is_let_go: bool,
 }
 
 impl Site {
@@ -93,7 +92,6 @@ impl Site {
             history_logged_at: None,
             judged_to: -1,
             may_break: false,
-            is_let_go: false,
             feed_at: rng.i64(0..1000),
             rejected_at: None,
             logged_under_old_labels: 0,

@@ -64,11 +64,10 @@ impl World {
                 "a destroyed reading is not listed as lost: d{depot} had {hidden:?}, {:?}",
                 truth.lost
             );
-            let reset_at = truth.resets.last().copied();
             // An image whose end is damaged cannot be told from the disk itself, damaged in the same place.
             let is_listed = truth.lost.iter().any(|range| Some(range.1) > truth.owes_reset);
             ensure!(
-                reset_at >= truth.owes_reset || is_listed,
+                truth.reset_to >= truth.owes_reset || is_listed,
                 "a lost disk is not shown: d{depot} at {:?}",
                 truth.owes_reset
             );
@@ -110,7 +109,8 @@ impl World {
         let (mut pending, roster) = (self.oracle.ledger.pending(), &self.oracle.roster);
         // One that no disk holds any more cannot be shown as pending. Its loss must be.
         for (depot, truth) in self.oracle.truths.iter().enumerate() {
-            let listed = truth.pending_in_holes().filter(|it| truth.is_listed_as_lost(it.1));
+            let listed =
+                truth.pending_in_holes().filter(|it| truth.is_listed_as_lost(it.1) && truth.has_reset_before(it.2));
             let key = |it: Reading| Some((roster.depots[depot].sensors.get(usize::from(it.sensor))?.id, it.time));
             let mut gone = HashSet::from_iter(listed.filter_map(|it| key(it.0)));
             if !gone.is_empty() && self.newest_in_lasting_hole(depot)?.is_some() {

@@ -40,6 +40,8 @@ pub struct Logged {
 #[derive(Clone, Copy)]
 pub struct Report {
     pub cursor: Cursor,
+    /// The log time that it goes on from, if its records show that.
+    pub from: Option<Time>,
     /// The moment that it reaches, and whether its depot confirms in with it.
     pub at: Instant,
     pub vouches: bool,
@@ -94,6 +96,8 @@ pub struct DepotTruth {
     pub covered_to: Time,
     /// The newest time of any covered reading.
     pub newest: Time,
+    /// The last log time that any of those stands for. One may be dated back to readings that had been covered and had not counted.
+    pub reset_to: Option<Time>,
     /// Each `reset_at`.
     pub resets: Vec<Time>,
     /// The last covered time before each hole that ended its stays, with the newest reading time covered by then.
@@ -106,6 +110,8 @@ pub struct DepotTruth {
     pub takeovers: usize,
     /// The roots have let it go, and have covered nothing since.
     pub is_let_go: bool,
+    /// The last version that had retired any of its sensors while it was listed as retired. Those are out of `latest` for good.
+    pub left_latest_in: Version,
     pub receipts: Receipts,
     pub confirmed_at: Option<Instant>,
     /// When its log time was `covered_to`, whether or not that report confirmed in.
@@ -188,7 +194,11 @@ impl DepotTruth {
         let under_it =
             own.clone().filter(|&it| self.events.roots_were_restored && !it.is_past_end_of(rule) && self.covers(it));
         let from = under_it.map(|cursor| cursor.time).filter(|&time| time < self.covered_to).fold(from, Time::max);
+        // A full disk ends a rule at a report. That one may have been lost, and its time covered by another.
+        let covering = self.reports().iter().rfind(|it| it.cursor.time == self.covered_to);
+        let merged_to = covering.and_then(|it| it.from).unwrap_or(Time::MAX);
         let ends = own.filter(|&cursor| cursor.time > from && cursor.is_past_end_of(rule) && self.covers(cursor));
+        let ends = ends.filter(|cursor| cursor.time <= merged_to);
         ends.map(|cursor| cursor.time).fold(self.covered_to, Time::min)
     }
 
@@ -266,7 +276,7 @@ impl DepotTruth {
             ensure!(logged_at > self.covered_to, "a reading appeared in covered time: {line:?}");
             let sensor = &entry.sensors[usize::from(reading.sensor)];
             if let Err(Record::Pending { doubt, .. }) = line.record {
-                ledger.keep((sensor.id, reading.time), (!line.is_from_the_future()).then_some(doubt));
+                ledger.keep((sensor.id, reading.time), doubt);
                 continue;
             }
             ensure!(!self.is_listed_as_lost(logged_at), "a reading counts in a range that is lost: {line:?}");
@@ -318,17 +328,23 @@ impl DepotTruth {
         // A disk that is damaged to its end cannot tell a clone's log from its own, and so logs no reset.
         let of_clones = self.reports().iter().filter(|_| self.events.was_cloned).map(|it| it.cursor.time + 1);
         self.is_listed_as_lost(logged_at)
-            || self.after_resets().any(|at| at > logged_at && self.is_listed_as_lost(at))
+            || self.has_reset_before(logged_at)
+                && self.after_resets().any(|at| at > logged_at && self.is_listed_as_lost(at))
             || { of_clones }.any(|at| at > logged_at && self.lost.iter().any(|range| range.0 == at))
     }
 
-    /// The pending readings that the plan had taken from the depot before a break, each with the first log time after that break.
-    pub fn pending_in_holes(&self) -> impl Iterator<Item = (Reading, Time)> {
+    /// "`reset_at` is no later than the first reading that may be gone."
+    pub fn has_reset_before(&self, logged_at: Time) -> bool {
+        self.resets.iter().any(|&at| at < logged_at)
+    }
+
+    /// The pending readings that the plan had taken from the depot before a break, each with the first log time after that break, and its own.
+    pub fn pending_in_holes(&self) -> impl Iterator<Item = (Reading, Time, Time)> {
         self.breaks.iter().flat_map(|&(end, _)| {
             let covered =
                 self.log.iter().take_while(move |it| it.0 <= end).filter_map(|it| self.events.written.get(it.1));
             covered.filter(|it| it.was_taken_away || self.events.was_cloned).filter_map(move |it| match it.record {
-                Err(Record::Pending { reading, .. }) => Some((reading, end + 2)),
+                Err(Record::Pending { reading, .. }) => Some((reading, end + 2, it.logged_at)),
                 _ => None,
             })
         })
@@ -396,9 +412,25 @@ impl DepotTruth {
             "a reset without a lost disk: after {:?}",
             self.resets
         );
-        let is_new = self.resets.last().copied() < source.reset_at && source.reset_at <= source.covered_to;
+        let stands_for = match cursor.is_at_break() && cursor.pending > 0 {
+            true => Some(cursor.time - 1),
+            false => source.reset_at.map(|at| self.last_noticed_with(at)),
+        };
+        let is_new = self.reset_to < stands_for && source.reset_at <= stands_for && stands_for <= source.covered_to;
         ensure!(is_new, "reset_at is wrong: after {:?}", self.resets);
         self.resets.extend(source.reset_at);
+        self.reset_to = stands_for;
         Ok(())
+    }
+
+    /// The latest reset that a damaged disk logged in one batch with this one.
+    fn last_noticed_with(&self, at: Time) -> Time {
+        let resets = self.events.written.lines().filter(|_| !self.events.damage.is_empty());
+        let resets = Vec::from_iter(resets.filter_map(|it| match it.record {
+            Err(Record::Reset { at, noticed_at }) => Some((at, (it.logged_at, noticed_at))),
+            _ => None,
+        }));
+        let is_with_it = |it: &&(Time, _)| resets.contains(&(at, it.1));
+        resets.iter().filter(is_with_it).map(|it| it.0).fold(at, Time::max)
     }
 }

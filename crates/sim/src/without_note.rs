@@ -42,7 +42,14 @@ impl World {
             for &cursor in cursors.iter().step_by(cursors.len().div_ceil(most)) {
                 let with = answers(depot, depot.log().copy(), (*cursor, None), start)?;
                 let without = answers(depot, depot.log().copy_without_note(false), (*cursor, None), start)?;
-                ensure!(with == without, "values depend on a note: at {cursor:?}, {with:?} against {without:?}");
+                // Until a full disk has logged a change of profile, only its note has the former one to log with it.
+                let is_unheard =
+                    depot.log().tip().facts.last_heard().map(|it| it.fleet) < depot.layout().map(|it| it.fleet);
+                let are_same = |a: &[_], b: &[_]| a == b || is_unheard && without_marks(a) == without_marks(b);
+                ensure!(
+                    are_same(&with, &without),
+                    "values depend on a note: at {cursor:?}, {with:?} against {without:?}"
+                );
                 compared += u64::from(without.len() == 2);
 
                 // Saved totals can stand in for readings that are gone. They also spare the root events that it has had.
@@ -56,7 +63,10 @@ impl World {
                         None => [with, bare],
                     };
                     let [with, bare] = both.map(without_events);
-                    ensure!(with == bare, "values depend on totals: at {cursor:?}, {with:?} against {bare:?}");
+                    ensure!(
+                        are_same(&with, &bare),
+                        "values depend on totals: at {cursor:?}, {with:?} against {bare:?}"
+                    );
                 }
             }
         }
@@ -86,6 +96,7 @@ fn answers(
     let welcome = Welcome {
         cursor,
         staged_through: until,
+        latest_from: 0,
         digest,
         restore_id,
         config: Some(config),
@@ -138,6 +149,16 @@ fn of_values(message: DepotToHub) -> Option<DepotToHub> {
         }
         _ => None,
     }
+}
+
+fn without_marks(messages: &[DepotToHub]) -> Vec<DepotToHub> {
+    let mut messages = messages.to_vec();
+    for message in &mut messages {
+        if let DepotToHub::Report(report) = message {
+            report.cursor.mark = None;
+        }
+    }
+    messages
 }
 
 fn without_events(mut messages: Vec<DepotToHub>) -> Vec<DepotToHub> {

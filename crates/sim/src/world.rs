@@ -551,7 +551,8 @@ impl World {
         let short = if report.behind { process.status(site.clock.now(now)).log_time - cursor.time } else { 0 };
         // And none, if a sensor passes for active there only by a reading from before the depot's start.
         let vouches = !report.behind || report.confirmed > Mono::ZERO;
-        self.oracle.truths[depot].reported(Report { cursor, at: now - short.max(0), vouches, disk: site.disk_number });
+        let (from, at) = (report.records.as_ref().map(|it| it.after), now - short.max(0));
+        self.oracle.truths[depot].reported(Report { cursor, from, at, vouches, disk: site.disk_number });
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use tiertrack_protocol::relay::{Body, Outcome, Parcel, Point, Relayed};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{CHECK_TIMEOUT, RELAY_TIMEOUT};
 use tiertrack_protocol::{Conn, Now};
-use tiertrack_query::{Doubt, Found, Log, Millis, Reading, Time};
+use tiertrack_query::{Doubt, Found, Log, Mark, Millis, Reading, Time};
 
 use crate::{Depot, IntakeError, Origin};
 
@@ -38,6 +38,8 @@ struct Check {
     readings: Vec<(usize, Point)>,
     /// Of the first so many.
     outcomes: Vec<Outcome>,
+    /// The end of the gap that may have the next.
+    awaits: Option<Mark>,
 }
 
 struct Unconfirmed {
@@ -81,8 +83,9 @@ impl<L: Log> Depot<L> {
             }
             Body::Check(_, parcel) => {
                 let (question, came_at, boot) = (message.clone(), now.mono, self.boot);
+                let (outcomes, awaits) = (Vec::new(), None);
                 let check =
-                    parcel.unpack().map(|readings| Check { question, came_at, boot, readings, outcomes: Vec::new() });
+                    parcel.unpack().map(|readings| Check { question, came_at, boot, readings, outcomes, awaits });
                 let checks = &mut self.answering.checks;
                 checks.extend(check.filter(|_| checks.len() < MOST_WAITING));
                 Ok(())
@@ -136,24 +139,37 @@ impl<L: Log> Depot<L> {
     /// Returns when to call again. After a rebase, what it had found or taken may no longer be in the log.
     pub(super) fn answer_if_due(&mut self, mono: Mono) -> Mono {
         let (Answering { checks, unconfirmed, .. }, boot) = (&mut self.answering, self.boot);
-        checks.retain(|it| it.boot == boot && self.session.is_some());
+        // A gap that is filled ends the session, so a check outlasts that.
+        checks.retain(|it| it.boot == boot && mono - it.came_at < RELAY_TIMEOUT);
         unconfirmed.retain(|it| it.boot == boot && mono - it.came_at < RELAY_TIMEOUT);
         let mut replies =
             Vec::from_iter(unconfirmed.extract_if(.., |it| it.through <= self.confirmed).map(|it| it.reply));
-        if let Some(mut check) = checks.pop_front() {
-            let searched =
-                self.search_on(&mut check).inspect_err(|error| self.note_failure(error, "cannot search the log"));
-            if searched.is_ok() && check.outcomes.len() < check.readings.len() && mono - check.came_at < CHECK_TIMEOUT {
+        let next = self.answering.checks.iter().position(|it| self.check_due_at(it) <= mono);
+        if let Some(mut check) = next.and_then(|place| self.answering.checks.remove(place)) {
+            let has_time = mono - check.came_at < CHECK_TIMEOUT;
+            let searched = self
+                .search_on(&mut check, has_time)
+                .inspect_err(|error| self.note_failure(error, "cannot search the log"));
+            if searched.is_ok() && check.outcomes.len() < check.readings.len() && has_time {
                 self.answering.checks.push_back(check);
             } else {
                 replies.push(check.question.reply(&check.outcomes));
             }
         }
         replies.into_iter().for_each(|reply| self.send_relayed(mono, reply));
-        if self.answering.checks.is_empty() { Mono::NEVER } else { mono }
+        self.answering.checks.iter().map(|it| self.check_due_at(it)).min().unwrap_or(Mono::NEVER)
     }
 
-    fn search_on(&mut self, Check { question, readings, outcomes, .. }: &mut Check) -> io::Result<()> {
+    fn check_due_at(&self, check: &Check) -> Mono {
+        match check.awaits {
+            _ if self.session.is_none() => Mono::NEVER,
+            Some(end) if self.holes.is_fetching(end) => check.came_at + CHECK_TIMEOUT,
+            _ => check.came_at,
+        }
+    }
+
+    fn search_on(&mut self, check: &mut Check, may_wait: bool) -> io::Result<()> {
+        let Check { question, readings, outcomes, awaits, .. } = check;
         let (Body::Check(_, parcel), Some(&(name, first))) = (&question.body, readings.get(outcomes.len())) else {
             return Ok(());
         };
@@ -166,10 +182,11 @@ impl<L: Log> Depot<L> {
             outcomes.push(match self.log.find(self.numbering.all_of_name(&parcel.names[name]), point.time)? {
                 Found::There(logged) => Outcome::of(point.value, Some(logged.value)),
                 Found::Absent => Outcome::Absent,
-                Found::Lacks(gap) => {
-                    self.fetch_gap(gap);
-                    Outcome::Unknown
+                Found::Lacks(gap) if self.fetch_gap(gap) && may_wait => {
+                    *awaits = Some(gap.end);
+                    break;
                 }
+                Found::Lacks(_) => Outcome::Unknown,
             });
         }
         Ok(())

@@ -4,7 +4,7 @@
 //! sensor has left goes to the depot that has that now. Readings with one route travel together, one parcel at a time. None of this is
 //! saved, since a reading stays pending until it is settled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat_n;
 use std::ops::RangeInclusive;
 
@@ -65,6 +65,17 @@ struct InFlight {
     /// They are the last of their route's.
     is_backwards: bool,
     has_settled_any: bool,
+    /// Those that an earlier stop could not answer for. They go on only since an operator has accepted them.
+    unknown: BTreeSet<Kept>,
+}
+
+impl Errands {
+    /// Ends every rest.
+    pub fn hurry(&mut self) {
+        for errand in self.0.values_mut().filter(|it| it.in_flight.is_none()) {
+            (errand.due_at, errand.rest) = (Mono::ZERO, Duration::ZERO);
+        }
+    }
 }
 
 impl Errand {
@@ -102,7 +113,15 @@ impl<L: Log> Depot<L> {
             self.dispatch(
                 now.mono,
                 route,
-                InFlight { id: 0, stop: 0, fleet, kept, is_backwards, has_settled_any: false },
+                InFlight {
+                    id: 0,
+                    stop: 0,
+                    fleet,
+                    kept,
+                    is_backwards,
+                    has_settled_any: false,
+                    unknown: BTreeSet::new(),
+                },
             );
         }
     }
@@ -174,20 +193,34 @@ impl<L: Log> Depot<L> {
             (Reason::Conflict, "another value has counted for this time, at a depot that this sensor has come from");
         let mut settled =
             self.resolve(now, &with(Outcome::Taken))? + self.reject_pending(now, conflict, &with(Outcome::Conflict))?;
-        let absent = with(Outcome::Absent);
+        let (mut absent, mut unknown) = (with(Outcome::Absent), flight.unknown.clone());
+        if matches!(route, Route::Check(_)) {
+            let accepted = Vec::from_iter(with(Outcome::Unknown).into_iter().filter(|it| self.is_being_accepted(it)));
+            unknown.extend(&accepted);
+            absent.extend(accepted);
+            absent.sort_unstable();
+        }
         if matches!(route, Route::Check(_)) && !absent.is_empty() {
             if route.stop(flight.stop + 1).is_some() {
                 let has_settled_any = flight.has_settled_any || settled > 0;
                 self.dispatch(
                     now.mono,
                     route,
-                    InFlight { stop: flight.stop + 1, kept: absent, has_settled_any, ..flight },
+                    InFlight { stop: flight.stop + 1, kept: absent, has_settled_any, unknown, ..flight },
                 );
                 return Ok(());
             }
-            settled += self.judge_again(now, &absent, Origin::Cleared(Doubt::Move))?;
+            let (accepted, mut absent): (Vec<_>, Vec<_>) =
+                absent.into_iter().partition(|it| self.is_being_accepted(it));
+            absent.retain(|it| !unknown.contains(it));
+            self.accept_checked(now, &accepted, &unknown)?;
+            settled += accepted.len() + self.judge_again(now, &absent, Origin::Cleared(Doubt::Move))?;
         }
-        self.errands.0.entry(route).or_default().end(now.mono, !runs.is_empty(), flight.has_settled_any || settled > 0);
+        let errand = self.errands.0.entry(route).or_default();
+        if self.open_order.is_some() {
+            errand.rest = Duration::ZERO;
+        }
+        errand.end(now.mono, !runs.is_empty(), flight.has_settled_any || settled > 0);
         self.look_at_pending(now.mono);
         Ok(())
     }

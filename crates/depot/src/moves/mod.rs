@@ -70,7 +70,10 @@ impl<L: Log> Depot<L> {
 
     /// Returns when to call again.
     pub(crate) fn tend_moves(&mut self, now: Now) -> Mono {
-        self.release_if_due(now).min(self.answer_if_due(now.mono)).min(self.tend_pending(now))
+        self.release_if_due(now)
+            .min(self.answer_if_due(now.mono))
+            .min(self.tend_pending(now))
+            .min(self.answer_order_if_due(now))
     }
 
     /// Whether a move has ended the stay that this number is of. A retirement in between does not begin another.

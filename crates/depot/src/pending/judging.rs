@@ -1,6 +1,7 @@
 //! Judges pending readings again, once nothing is left for them to wait for.
 //!
 //! What one waits for is worked out afresh each time, and not read from its record: a reading that a hole held back may meet a move next.
+//! No clock rejects one: every node's may be wrong together, and its sender was told that it is kept.
 
 use std::io;
 use std::ops::{Bound, RangeInclusive};
@@ -9,11 +10,9 @@ use tiertrack_protocol::Now;
 use tiertrack_protocol::pending::Wait;
 use tiertrack_protocol::rejections::Reason;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{Batch, Found, Log, Reading, Record, SensorNo, Time};
 
 use super::index::{Kept, Position};
-use crate::intake::EARLY;
 use crate::{Depot, Incoming, IntakeError, Origin};
 
 /// So many readings share a sync, and hold up a report by only a few milliseconds.
@@ -29,6 +28,16 @@ pub struct Judging {
     next_suspect: Option<Kept>,
     /// Those that were kept by this log time have been discarded at the roots.
     written_off_to: Option<Time>,
+}
+
+impl Judging {
+    pub fn new(written_off_to: Option<Time>) -> Judging {
+        Judging { written_off_to, ..Judging::default() }
+    }
+
+    pub fn written_off_to(&self) -> Option<Time> {
+        self.written_off_to
+    }
 }
 
 impl<L: Log> Depot<L> {
@@ -77,10 +86,6 @@ impl<L: Log> Depot<L> {
             // Only a session shows that this is the log whose readings were meant.
             return Ok(if self.session.is_some() { self.resolve(now, &written_off)? } else { 0 });
         }
-        let early = self.reject_early(now)?;
-        if early > 0 {
-            return Ok(early);
-        }
         // A rebuilt log may lack their records, which are wanted even if they are older than the retention.
         if self.session.is_some() && !self.log.is_short_of_room() {
             let spans = self.log.tip().facts.pending.to_read();
@@ -105,14 +110,6 @@ impl<L: Log> Depot<L> {
         let kept = Vec::from_iter(rest.by_ref().take(AT_ONCE));
         self.judging.next_suspect = rest.next();
         self.judge_again(now, &kept, Origin::Suspect)
-    }
-
-    /// Rejects some of those that were kept for the clock, and that no clock can now explain. Returns how many.
-    fn reject_early(&mut self, now: Now) -> io::Result<usize> {
-        let limit = self.clock.doubtful(now).end + READING_AHEAD;
-        let early = self.pending.sensors().flat_map(|no| self.pending.within(no, limit + 1..=Time::MAX));
-        let early = Vec::from_iter(early.filter(|it| it.was_ahead).take(AT_ONCE));
-        self.reject_pending(now, (Reason::WrongClock, EARLY), &early)
     }
 
     pub(crate) fn reject_pending(&mut self, now: Now, why: (Reason, &str), kept: &[Kept]) -> io::Result<usize> {

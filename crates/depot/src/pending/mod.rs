@@ -15,6 +15,7 @@ use tiertrack_query::{Batch, Doubt, Log, Reading, Record, Time};
 
 pub(super) use self::index::{Kept, PendingIndex, Position};
 pub(super) use self::judging::{AT_ONCE, Judging};
+pub(super) use self::orders::Order;
 use super::Depot;
 use super::holes::still_pending;
 

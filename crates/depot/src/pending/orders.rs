@@ -1,9 +1,16 @@
 //! Lists pending readings for an operator, and accepts or discards them on its word.
+//!
+//! To accept a reading is to stop waiting for it, and not to stop looking. One whose sensor has come from another depot still goes on its
+//! [errand](crate::moves), which a hub now answers if that depot is away. So the answer to an order waits a few seconds for those.
+
+use std::collections::BTreeSet;
 
 use tiertrack_protocol::message::DepotToHub;
 use tiertrack_protocol::pending::{Chosen, PendingAction, PendingGroup, PendingList, PendingReading, Wait};
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::INQUIRY_TIMEOUT;
 use tiertrack_protocol::{Conn, Now};
-use tiertrack_query::Log;
+use tiertrack_query::{Found, Log, SensorNo};
 
 use super::index::Kept;
 use super::judging::AT_ONCE;
@@ -12,43 +19,122 @@ use crate::{Depot, IntakeError, Origin};
 /// The most readings that one order settles. The depot does nothing else meanwhile.
 const MOST_SETTLED: usize = 16 * AT_ONCE;
 
+/// That leaves the answer time to reach its hub.
+const CHECKED_WITHIN: Duration = INQUIRY_TIMEOUT.minus(Duration::from_millis(1500));
+
+/// An order that has yet to be answered.
+#[derive(Clone, Copy)]
+pub(crate) struct Order {
+    from: (Conn, u64),
+    action: PendingAction,
+    chosen: Chosen,
+    until: Mono,
+    /// How many of the chosen readings were pending when it came.
+    pending: usize,
+    unchecked: usize,
+}
+
+impl Order {
+    fn can_settle(&self, wait: Wait) -> bool {
+        match self.action {
+            PendingAction::List => false,
+            PendingAction::Accept => !matches!(wait, Wait::MovedAway | Wait::Clock),
+            PendingAction::Discard => true,
+        }
+    }
+}
+
 impl<L: Log> Depot<L> {
     /// If it fails there is no answer, and the operator is told that the depot could not be reached.
-    pub(crate) fn hear_pending_order(
-        &mut self,
-        now: Now,
-        (conn, id): (Conn, u64),
-        action: PendingAction,
-        chosen: Chosen,
-    ) {
-        if self.session.as_ref().is_none_or(|session| session.conn != conn) {
+    pub(crate) fn hear_pending_order(&mut self, now: Now, from: (Conn, u64), action: PendingAction, chosen: Chosen) {
+        if self.session.as_ref().is_none_or(|session| session.conn != from.0) {
             return;
         }
-        match self.obey(now, action, chosen) {
-            Ok(list) => self.parents.send(now.mono, conn, DepotToHub::Pending { id, list }, &mut self.out),
+        let order = Order { from, action, chosen, until: now.mono + CHECKED_WITHIN, pending: 0, unchecked: 0 };
+        match self.obey(now, order) {
+            Ok(order) if action == PendingAction::Accept && self.awaits_checks(now, &order) => {
+                self.open_order.replace(order).into_iter().for_each(|earlier| self.answer_order(now, earlier));
+                self.errands.hurry();
+                self.look_at_pending(now.mono);
+            }
+            Ok(order) => self.answer_order(now, order),
             Err(error) => tracing::warn!(%error, "cannot answer for pending readings"),
         }
     }
 
-    fn obey(&mut self, now: Now, action: PendingAction, chosen: Chosen) -> Result<PendingList, IntakeError> {
+    fn obey(&mut self, now: Now, order @ Order { action, chosen, .. }: Order) -> Result<Order, IntakeError> {
         self.check_can_settle()?;
         self.follow_pending()?;
-        let can_settle = |wait| match action {
-            PendingAction::List => false,
-            PendingAction::Accept => !matches!(wait, Wait::MovedAway | Wait::Clock),
-            PendingAction::Discard => true,
+        let pending = self.chosen(now, chosen).count();
+        let is_due = |wait| order.can_settle(wait) && (action, wait) != (PendingAction::Accept, Wait::MovedHere);
+        let kept = Vec::from_iter(self.chosen(now, chosen).filter(|it| is_due(it.0)).map(|it| it.1).take(MOST_SETTLED));
+        let unchecked = match action {
+            PendingAction::Accept => self.accept(now, &kept, &BTreeSet::new())?,
+            _ => self.resolve(now, &kept).map(|_| 0)?,
         };
-        let kept = self.chosen(now, chosen).filter(|it| can_settle(it.0)).map(|it| it.1);
-        let kept = Vec::from_iter(kept.take(MOST_SETTLED));
-        let settled = match action {
-            PendingAction::Accept => {
-                let (suspect, rest): (Vec<_>, Vec<_>) = kept.iter().partition(|it| self.pending.suspect().contains(it));
-                self.judge_again(now, &rest, Origin::Accepted)? + self.judge_again(now, &suspect, Origin::Offered)?
-            }
-            _ => self.resolve(now, &kept)?,
+        Ok(Order { pending, unchecked, ..order })
+    }
+
+    /// Counts those that have not counted here. Returns how many of them may have all the same, in a gap or as one of the `unknown`.
+    fn accept(&mut self, now: Now, kept: &[Kept], unknown: &BTreeSet<Kept>) -> Result<usize, IntakeError> {
+        let (suspect, rest): (Vec<Kept>, Vec<Kept>) = kept.iter().partition(|it| self.pending.suspect().contains(it));
+        let mut unchecked = 0;
+        for it in &rest {
+            unchecked +=
+                usize::from(match self.log.find(self.numbering.all_of_name(self.name_of(it.sensor)), it.time)? {
+                    Found::There(_) => false,
+                    Found::Lacks(_) => true,
+                    Found::Absent => unknown.contains(it),
+                });
+        }
+        self.judge_again(now, &rest, Origin::Accepted)?;
+        self.judge_again(now, &suspect, Origin::Offered)?;
+        Ok(unchecked)
+    }
+
+    /// Whether an operator is waiting for this reading to count.
+    pub(crate) fn is_being_accepted(&self, kept: &Kept) -> bool {
+        self.open_order.is_some_and(|Order { chosen, .. }| {
+            (chosen.from..=chosen.to).contains(&kept.time) && self.is_named(chosen, kept.sensor)
+        })
+    }
+
+    /// For such readings, at the end of their errand. Some depot's log was out of reach for the `unknown` among them.
+    pub(crate) fn accept_checked(
+        &mut self,
+        now: Now,
+        kept: &[Kept],
+        unknown: &BTreeSet<Kept>,
+    ) -> Result<(), IntakeError> {
+        let unchecked = self.accept(now, kept, unknown)?;
+        self.open_order.iter_mut().for_each(|order| order.unchecked += unchecked);
+        Ok(())
+    }
+
+    fn awaits_checks(&self, now: Now, order: &Order) -> bool {
+        now.mono < order.until && self.chosen(now, order.chosen).any(|it| it.0 == Wait::MovedHere)
+    }
+
+    /// Returns when to call again.
+    pub(crate) fn answer_order_if_due(&mut self, now: Now) -> Mono {
+        let Some(order) = self.open_order else { return Mono::NEVER };
+        if self.awaits_checks(now, &order) {
+            return order.until;
+        }
+        self.open_order = None;
+        self.answer_order(now, order);
+        Mono::NEVER
+    }
+
+    fn answer_order(&mut self, now: Now, order @ Order { from: (conn, id), chosen, .. }: Order) {
+        let list = self.list(now, chosen);
+        let list = PendingList {
+            settled: (order.pending as u32).saturating_sub(list.pending),
+            unchecked: order.unchecked as u32,
+            more: self.chosen(now, chosen).any(|it| order.can_settle(it.0)),
+            ..list
         };
-        let more = self.chosen(now, chosen).any(|it| can_settle(it.0));
-        Ok(PendingList { settled: settled as u32, more, ..self.list(now, chosen) })
+        self.parents.send(now.mono, conn, DepotToHub::Pending { id, list }, &mut self.out);
     }
 
     fn list(&self, now: Now, chosen: Chosen) -> PendingList {
@@ -78,9 +164,13 @@ impl<L: Log> Depot<L> {
         PendingList { others: self.log.tip().facts.pending.count().saturating_sub(list.pending), ..list }
     }
 
-    fn chosen(&self, now: Now, Chosen { sensor, from, to }: Chosen) -> impl Iterator<Item = (Wait, Kept)> {
-        let name = sensor.map(|no| self.numbering.in_log(no).map_or("", |no| self.name_of(no)));
-        let is_named = move |no| name.is_none_or(|name| name == self.name_of(no));
+    fn is_named(&self, chosen: Chosen, sensor: SensorNo) -> bool {
+        let name = chosen.sensor.map(|no| self.numbering.in_log(no).map_or("", |no| self.name_of(no)));
+        name.is_none_or(|name| name == self.name_of(sensor))
+    }
+
+    fn chosen(&self, now: Now, chosen @ Chosen { from, to, .. }: Chosen) -> impl Iterator<Item = (Wait, Kept)> {
+        let is_named = move |no| self.is_named(chosen, no);
         let suspect =
             self.pending.suspect().iter().filter(move |it| is_named(it.sensor) && (from..=to).contains(&it.time));
         let waiting = self.all_waits(now).filter(move |it| is_named(it.0)).flat_map(move |(no, wait, times)| {

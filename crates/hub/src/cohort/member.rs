@@ -78,6 +78,7 @@ pub(crate) struct Member {
     /// As in its place.
     pub release: Option<tiertrack_protocol::CoveredRelease>,
     pub boot_ends: Vec<Mark>,
+    pub latest_from: tiertrack_query::Version,
     batches: VecDeque<Additions>,
     /// A report that must not go up at once. And then that backlog, until the root has acknowledged its cursor.
     pub(super) backlog: Option<Box<Backlog>>,
@@ -130,6 +131,7 @@ impl Member {
             staged_through: place.staged_through,
             warrant: place.warrant,
             release: place.release,
+            latest_from: place.latest_from,
             boot_ends: place.boot_ends,
             batches: VecDeque::new(),
             backlog: None,

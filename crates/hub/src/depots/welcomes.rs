@@ -53,6 +53,7 @@ impl Hub {
         let came_through = link.session.place().and_then(|place| place.came_through.clone());
         let has_untold_reset = member.is_some_and(|it| it.told_reset_at() != cursor.reset_at);
         let release = member.map(|it| it.release).or(link.session.place().map(|it| it.release)).flatten();
+        let latest_from = member.map(|it| it.latest_from).or(link.session.place().map(|it| it.latest_from));
         let ends = link.session.place().map(|it| &it.boot_ends).or(member.map(|it| &it.boot_ends));
         let boot_ends = tiertrack_protocol::boot_ends::before(cursor, ends.into_iter().flatten().copied());
         let staged_through = member.map(|it| it.staged_through).or(link.session.place().map(|it| it.staged_through));
@@ -83,6 +84,7 @@ impl Hub {
             staged_through,
             has_untold_reset,
             boot_ends,
+            latest_from: latest_from.unwrap_or(0),
             warrant,
             release: release.filter(|it| it.version > cursor.released),
         };

@@ -46,12 +46,13 @@ impl Depots {
         self.found.push_back((depot, conn, fetch, answer));
     }
 
-    fn keep(&mut self, kept_at: Mono, depot: String, ask: Ask, answer: Answer) {
+    pub fn keep(&mut self, kept_at: Mono, depot: String, ask: Ask, answer: Answer) {
         let bytes = match &answer {
             Answer::Records(traced) => traced.len() * size_of::<tiertrack_query::Reading>(),
             Answer::Totals(totals) => totals.bytes.len(),
-            Answer::Ends(_) | Answer::SomeEnds(_) => 0,
-            Answer::Lacking { .. } => return,
+            Answer::Ends(_) | Answer::SomeEnds(_) | Answer::Lacking { .. } => {
+                unreachable!("one holder's ends, or its lack, cannot stand for a whole search")
+            }
         };
         self.rests.retain(|rest| rest.depot != depot);
         self.rests.push_back(Rest { depot, ask, answer, bytes, kept_at });
@@ -112,18 +113,6 @@ impl Hub {
             }
         }
         Ok(())
-    }
-
-    /// A holder has answered after the depot was told what could be found without it.
-    pub(super) fn hear_late_answer(&mut self, depot: String, ask: Ask, answer: Answer) {
-        if !matches!(answer, Answer::Lacking { earlier: None, .. }) {
-            self.tell_of_more_copies(Some(&depot));
-        }
-        let answer = match (self.fetching.depots.take_rest(&depot, ask), answer) {
-            (Some(Answer::Ends(known)), Answer::Ends(more)) => Answer::ends([known, more].concat()),
-            (Some(answer), Answer::Lacking { .. }) | (_, answer) => answer,
-        };
-        self.fetching.depots.keep(self.clock, depot, ask, answer);
     }
 
     /// Has one depot or all of them ask again what is held under their names.

@@ -1,12 +1,14 @@
 //! Finds the answer to one ask. Each tier of holders is asked only if the last could not settle it, and is given a limited time.
+//!
+//! A holder that answers after that has its depot ask again. Its answer then stands for that holder alone, and the others are asked afresh.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::message::Fetch;
 use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::timing::{LONGEST_SEARCH, RECENT_TOTALS, SEARCH_A_DISK};
+use tiertrack_protocol::timing::{HOLE_AFTER, LONGEST_SEARCH, RECENT_TOTALS, SEARCH_A_DISK};
 use tiertrack_protocol::validate::check_answer;
 use tiertrack_records::fetch::{Answer, Ask};
 use tiertrack_store::Origins;
@@ -48,9 +50,27 @@ pub(super) struct Searches {
     /// When each is to go on to its next tier.
     due: BTreeSet<(Mono, SearchId)>,
     /// What the archive has yet to answer, though the search may have ended.
-    in_archive: BTreeMap<SearchId, (String, Ask)>,
+    in_archive: BTreeMap<SearchId, Asked>,
     /// The disks that a depot's search has stopped waiting for. Each answers in the end, or its link closes.
-    late: BTreeMap<(SearchId, Holder), (String, Ask)>,
+    late: BTreeMap<(SearchId, Holder), Asked>,
+    /// Oldest first.
+    late_answers: VecDeque<LateAnswer>,
+}
+
+struct Asked {
+    depot: String,
+    ask: Ask,
+    client: Client,
+}
+
+/// One that does not settle its ask. It serves only the link that asked: a later process of that depot may have lost what its holder has
+/// taken since.
+struct LateAnswer {
+    conn: Conn,
+    ask: Ask,
+    holder: Holder,
+    answer: Answer,
+    came_at: Mono,
 }
 
 struct Search {
@@ -63,6 +83,8 @@ struct Search {
     awaited: Vec<Holder>,
     due_at: Mono,
     best: Answer,
+    /// Those whose late answers to the last search are in `best`. They are not waited for again.
+    answered: Vec<Holder>,
     /// One that does not seem to be the depot's own. If there is no other, a depot is given it, and judges for itself.
     doubtful: Option<Answer>,
 }
@@ -84,11 +106,20 @@ impl Search {
         self.best = best.unsure_if(is_unsure);
     }
 
+    fn asked(&self) -> Asked {
+        Asked { depot: self.depot.clone(), ask: self.ask, client: self.client }
+    }
+
     fn is_settled(&self) -> bool {
-        match (self.ask, &self.best) {
-            (Ask::NewestTotals { by }, Answer::Totals(totals)) => totals.id.time >= by - RECENT_TOTALS,
-            (_, best) => matches!(best, Answer::Records(_) | Answer::Totals(_)),
-        }
+        settles(self.ask, &self.best)
+    }
+}
+
+/// Whether no other holder could add to this answer.
+fn settles(ask: Ask, answer: &Answer) -> bool {
+    match (ask, answer) {
+        (Ask::NewestTotals { by }, Answer::Totals(totals)) => totals.id.time >= by - RECENT_TOTALS,
+        _ => matches!(answer, Answer::Records(_) | Answer::Totals(_)),
     }
 }
 
@@ -98,8 +129,13 @@ impl Hub {
         let (searches, due_at) = (&mut self.fetching.searches, self.clock);
         searches.last_id += 1;
         let tiers = [Tier::Archive, Tier::Peers, Tier::Store].into_iter().filter(|tier| tiers.contains(tier)).collect();
-        let search =
-            Search { depot, ask, client, tiers, awaited: Vec::new(), due_at, best: Answer::NOTHING, doubtful: None };
+        let (awaited, answered, best) = (Vec::new(), Vec::new(), Answer::NOTHING);
+        let mut search = Search { depot, ask, client, tiers, awaited, due_at, best, answered, doubtful: None };
+        let is_own = |it: &&LateAnswer| it.ask == ask && matches!(client, Client::Depot(conn, _) if conn == it.conn);
+        for late in searches.late_answers.iter().filter(is_own) {
+            search.add(late.answer.clone());
+            search.answered.push(late.holder);
+        }
         searches.running.insert(searches.last_id, search);
         searches.due.insert((due_at, searches.last_id));
     }
@@ -119,9 +155,8 @@ impl Hub {
             searches.late.remove(&(id, holder))
         };
         let Some(search) = searches.running.get_mut(&id) else {
-            // Its depot will ask again, and may never wait long enough for another read.
-            if let Some((depot, ask)) = asked.filter(|asked| check_answer(asked.1, &answer).is_ok()) {
-                self.hear_late_answer(depot, ask, answer);
+            if let Some(asked) = asked.filter(|asked| check_answer(asked.ask, &answer).is_ok()) {
+                self.hear_late_answer(asked, holder, answer);
             }
             return;
         };
@@ -137,8 +172,25 @@ impl Hub {
         }
     }
 
+    /// Its depot will ask again, and may never wait long enough for another read.
+    fn hear_late_answer(&mut self, Asked { depot, ask, client }: Asked, holder: Holder, answer: Answer) {
+        if !matches!(answer, Answer::Lacking { earlier: None, .. }) {
+            self.tell_of_more_copies(Some(&depot));
+        }
+        if settles(ask, &answer) {
+            self.fetching.depots.keep(self.clock, depot, ask, answer);
+        } else if let Client::Depot(conn, _) = client
+            && !matches!(answer, Answer::Lacking { .. })
+        {
+            let late_answers = &mut self.fetching.searches.late_answers;
+            late_answers.retain(|it| (it.conn, it.holder) != (conn, holder) || it.ask != ask);
+            late_answers.push_back(LateAnswer { conn, ask, holder, answer, came_at: self.clock });
+        }
+    }
+
     /// Returns when to call again.
     pub(super) fn tend_searches(&mut self) -> Mono {
+        while self.fetching.searches.late_answers.pop_front_if(|it| self.clock - it.came_at > HOLE_AFTER).is_some() {}
         while let Some((_, id)) = self.fetching.searches.due.first().copied().filter(|due| due.0 <= self.clock) {
             self.fetching.searches.due.pop_first();
             let mut search = self.fetching.searches.running.remove(&id).expect("only a search that is running is due");
@@ -149,10 +201,7 @@ impl Hub {
             let is_settled = search.is_settled();
             if !is_settled && matches!(search.client, Client::Depot(..)) {
                 let disks = search.awaited.iter().filter(|&&holder| holder != Holder::Archive);
-                self.fetching
-                    .searches
-                    .late
-                    .extend(disks.map(|&holder| ((id, holder), (search.depot.clone(), search.ask))));
+                self.fetching.searches.late.extend(disks.map(|&holder| ((id, holder), search.asked())));
             }
             let Some(tier) = search.tiers.pop().filter(|_| !is_settled) else {
                 self.end_search(search);
@@ -171,19 +220,23 @@ impl Hub {
     fn ask_tier(&mut self, id: SearchId, tier: Tier, search: &mut Search) -> Vec<Holder> {
         let (depot, ask) = (&*search.depot, search.ask);
         match tier {
+            Tier::Store if search.answered.contains(&Holder::Store) => Vec::new(),
+            Tier::Archive if search.answered.contains(&Holder::Archive) => Vec::new(),
             Tier::Store => {
                 Vec::from_iter(self.fetch_from_store(None, id, depot, Origins::All, ask).then_some(Holder::Store))
             }
-            Tier::Peers => self.ask_peers(id, depot, ask),
+            Tier::Peers => {
+                self.ask_peers(id, depot, ask).into_iter().filter(|peer| !search.answered.contains(peer)).collect()
+            }
             Tier::Archive => {
                 let asked = &mut self.fetching.searches.in_archive;
                 let may_ask = ask != Ask::Ends { archived_after: None };
                 let Some(archive) = self.archive.as_mut().filter(|_| may_ask) else { return Vec::new() };
-                if asked.values().filter(|it| it.0 == depot).count() >= MOST_IN_ARCHIVE {
+                if asked.values().filter(|it| it.depot == depot).count() >= MOST_IN_ARCHIVE {
                     search.add(Answer::UNSURE);
                     return Vec::new();
                 }
-                asked.insert(id, (depot.to_owned(), ask));
+                asked.insert(id, search.asked());
                 archive.requests.push(ArchiveRequest::Fetch { id, depot: depot.to_owned(), ask });
                 vec![Holder::Archive]
             }

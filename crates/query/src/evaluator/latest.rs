@@ -65,15 +65,21 @@ impl LatestSearch {
         let known_run = |watch| earlier.iter().find_map(|it| it.latest.run(&it.plan, plan, watch));
         let (runs, searching): (Vec<_>, Vec<_>) =
             plan.watches.iter().map(known_run).map(|run| (run.flatten(), run.is_none())).unzip();
-        let known_previous = |sensor: usize| {
+        let known_previous = |sensor: SensorNo| {
             let earlier = earlier.first()?;
-            let previous = *earlier.latest.previous.get(sensor)?;
-            (previous.is_some() || earlier.plan.needs_previous[sensor]).then_some(previous)
+            let previous = *earlier.latest.previous.get(usize::from(sensor))?;
+            (previous.is_some() || earlier.plan.needs_previous[usize::from(sensor)]).then_some(previous)
         };
-        let (previous, lacks_previous): (Vec<_>, Vec<_>) = (plan.needs_previous.iter().enumerate())
-            .map(|(sensor, &is_needed)| {
-                (known_previous(sensor).flatten(), is_needed && known_previous(sensor).is_none())
-            })
+        // A later number that has had a reading goes by its stay's newest.
+        let is_needed = |sensor: SensorNo| {
+            let has_read = |no: SensorNo| last.get(usize::from(no)).is_some_and(Option::is_some);
+            let mut users =
+                plan.relabels.stay(&sensor).iter().filter(|&&no| no == sensor || no > sensor && has_read(no));
+            users.any(|&no| plan.needs_previous[usize::from(no)])
+        };
+        let (previous, lacks_previous): (Vec<_>, Vec<_>) = (0..=SensorNo::MAX)
+            .take(plan.needs_previous.len())
+            .map(|sensor| (known_previous(sensor).flatten(), is_needed(sensor) && known_previous(sensor).is_none()))
             .unzip();
 
         let is_newest = |sensor| plan.relabels.newest(sensor, &last).is_some_and(|it| it.sensor == sensor);
@@ -220,12 +226,13 @@ impl Latest {
         *self.last.get(usize::from(sensor))?
     }
 
-    /// The same, unless its stay has a newer one under other labels.
-    pub fn current(&self, plan: &Plan, sensor: SensorNo) -> Option<Logged> {
+    /// The newest reading of its stay, once this number has had one that was. An old image may bring a newer one under earlier labels.
+    pub fn current(&self, plan: &Plan, sensor: SensorNo) -> Option<Numbered> {
+        let own = Numbered { sensor, logged: self.last(sensor)? };
         if plan.relabels.stay(&sensor).len() == 1 {
-            return self.last(sensor);
+            return Some(own);
         }
-        plan.relabels.newest(sensor, &self.last).filter(|it| it.sensor == sensor).map(|it| it.logged)
+        plan.relabels.newest(sensor, &self.last).filter(|it| it.sensor <= sensor)
     }
 
     /// By sensor of the layout, whether it may count otherwise in `other`.
@@ -249,7 +256,8 @@ impl Latest {
         (sensor, predicate): (SensorNo, PredicateNo),
         (version, time): (Version, Time),
     ) -> Option<Option<i64>> {
-        let (last, previous) = (self.current(plan, sensor)?, self.previous[usize::from(sensor)]);
+        let newest = self.current(plan, sensor)?;
+        let (last, previous) = (newest.logged, self.previous[usize::from(newest.sensor)]);
         let counts = match measure.held_for {
             _ if plan.layout.is_over(sensor, version, time) => false,
             None => plan.predicate(predicate).holds(last, previous),

@@ -309,7 +309,7 @@ impl Evaluator {
 
     /// The same, unless its stay has a newer one under other labels.
     pub fn current(&self, sensor: SensorNo) -> Option<Logged> {
-        self.latest.current(&self.plan, sensor)
+        self.latest.current(&self.plan, sensor).map(|it| it.logged)
     }
 
     /// The sensors whose last readings are now in a measure over `latest`.

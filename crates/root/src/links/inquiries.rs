@@ -131,8 +131,11 @@ impl State {
                 let group = group.ok_or_else(|| InquiryError::NotFound(format!("such group in {name}")))?;
                 // Every bucket of a percentile has the same units.
                 let cell = Cell { query: id, group: (group * query.cells_per_group()) as u32 };
-                let depots =
-                    self.index.contributors(cell).iter().filter(|&&depot| !self.depots[depot as usize].released);
+                let depots = self
+                    .index
+                    .contributors(cell)
+                    .iter()
+                    .filter(|&&depot| !self.depots[depot as usize].retirement.is_let_go());
                 let lowest = query.rule.fold == Fold::Min;
                 Ok((Question::Units { cell, most: MOST_UNITS, lowest }, depots.copied().collect()))
             }

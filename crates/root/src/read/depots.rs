@@ -33,6 +33,7 @@ pub(super) struct DepotView {
     pub was_brought_back: bool,
     pub last_words: Vec<(Time, Time)>,
     pub lost: Vec<LostRange>,
+    /// It is listed as retired, and no row waits for it.
     pub released: bool,
 }
 
@@ -153,11 +154,11 @@ impl DepotView {
             liveness: depot.liveness.clone(),
             via: depot.via,
             resumed_at: depot.losses.resumed_at,
-            uncounted: depot.uncounted.filter(|it| depot.released && it.0 > cursor.time),
+            uncounted: depot.uncounted.filter(|it| depot.retirement.is_let_go() && it.0 > cursor.time),
             was_brought_back: depot.losses.was_brought_back,
             last_words: depot.losses.last_words().to_vec(),
             lost: depot.losses.ranges().to_vec(),
-            released: depot.released || depot.is_shut,
+            released: !depot.retirement.is_listed(),
         }
     }
 

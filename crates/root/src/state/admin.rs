@@ -36,6 +36,10 @@ impl State {
                 self.change_at_once(who, time, change)
             }
             _ if self.gathering.bars_changes => Outcome::Awaiting(self.awaited_hubs().map(|it| it.0.into()).collect()),
+            Change::PutQuery { .. } | Change::PutRule { .. } => {
+                self.revive_unheard();
+                self.change_at_once(who, time, change)
+            }
             change => self.change_at_once(who, time, change),
         }
     }

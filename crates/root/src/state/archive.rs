@@ -27,7 +27,10 @@ impl State {
         for id in 0..self.catalog.depots.len() as DepotId {
             let depot = &self.depots[id as usize];
             let (round, last) = (depot.rounds_undrained, depot.via.unwrap_or(self.catalog.depots[id as usize].home));
-            if !self.owes_archive(id) || !self.is_unattended(id) || !(depot.released || self.is_absent(id)) {
+            if !self.owes_archive(id)
+                || !self.is_unattended(id)
+                || !(depot.retirement.is_let_go() || self.is_absent(id))
+            {
                 if round > 0 {
                     self.depots[id as usize].rounds_undrained = 0;
                 }
@@ -54,7 +57,7 @@ impl State {
     /// Whether no hub has a copy of its cursor.
     fn is_unattended(&self, depot: DepotId) -> bool {
         let record = &self.depots[depot as usize];
-        self.hub_of(depot).is_none() && (record.released || record.ownership.placed_at().next().is_none())
+        self.hub_of(depot).is_none() && (record.retirement.is_let_go() || record.ownership.placed_at().next().is_none())
     }
 
     pub(super) fn hear_archive_offer(&mut self, from: HubId, id: u64, url: Option<&str>) {

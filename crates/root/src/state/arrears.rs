@@ -3,8 +3,8 @@
 //! A depot takes readings until it hears of its retirement, and only it can settle those that it keeps as pending. Until all of that is
 //! covered it is in **arrears**, and is placed as if it were in the fleet. So it is until restored roots cover it as far as earlier ones did.
 //!
-//! Once it has reported its retirement it has no part in `latest`, and is **shut**: it loses its tokens, and answers list it as retired.
-//! Its machine may be gone, so it is waited for only while it reports. It is then let go, and is taken back whenever it turns up.
+//! Its machine may be gone, so it is waited for only while it gets on. It is then let go, and is taken back whenever it turns up.
+//! [`super::retirement`] has the stages.
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::history::Act;
@@ -51,8 +51,8 @@ impl State {
         if self.catalog.depots[id as usize].retired_at.is_none() {
             return false;
         }
-        // One whose values were let go together with others' has to break, which is worth it only for readings that it is known to have.
-        let can_resume = !depot.released || depot.last_values.is_some() || cursor.covered_to().is_none();
+        // One whose values an earlier release let go together with others' has to break, which is worth it only for readings that it is known to have.
+        let can_resume = depot.retirement.has_values() || cursor.covered_to().is_none();
         if self.is_as_release_0_4 {
             return can_resume && depot.arrears.is_some_and(|it| it.to > cursor.time);
         }
@@ -60,7 +60,7 @@ impl State {
         let is_wanted = depot.wanted_at.is_some_and(|at| self.now - at < RELAY_TIMEOUT);
         let may_have_more = !self.has_heard_of_retirement(id) || cursor.reads_the_past() || is_wanted;
         // The root can release the stays of one that has gone.
-        let is_releasing = !depot.released && self.last_departure(id) > cursor.released;
+        let is_releasing = !depot.retirement.is_let_go() && self.last_departure(id) > cursor.released;
         !depot.is_held && (has_readings || (may_have_more && can_resume) || is_releasing)
     }
 
@@ -75,7 +75,7 @@ impl State {
 
     /// Whether a depot is retired, and is in no cohort any more.
     pub(super) fn is_let_go(&self, id: DepotId) -> bool {
-        self.depots[id as usize].released
+        self.depots[id as usize].retirement.is_let_go()
     }
 
     pub(super) fn may_report(&self, id: DepotId) -> bool {
@@ -89,10 +89,22 @@ impl State {
         let wait = if self.has_heard_of_retirement(id) { ARREARS_WAIT + self.leeway(id) } else { ARREARS_WAIT };
         let is_recent = depot.arrears.is_some_and(|arrears| self.now - arrears.heard.0 < wait);
         // A hub names a request only once, and letting the depot go would drop it. One with a last report is placed only after that.
-        let is_asking = || self.asks_at_a_live_hub(id) && !self.has_last_report(id) && !self.is_as_release_0_4;
+        let is_asking = || {
+            self.asks_at_a_live_hub(id) && !self.has_last_report(id) && !self.is_as_release_0_4 && !self.cannot_hear(id)
+        };
         self.is_gathering()
             || self.catch_up.left_out.contains(&id)
             || (self.owes(id) && (is_recent || self.is_staging_for(id) || is_asking()))
+    }
+
+    /// Whether a source has its last config and has reported up to its retirement, and yet its log has not heard of that. Its disk is then
+    /// full. It can log nothing more, so no row need wait for it.
+    fn cannot_hear(&self, id: DepotId) -> bool {
+        let (cursor, retired_at) = (self.cursor(id), self.catalog.depots[id as usize].retired_at);
+        self.depots[id as usize].retirement.is_listed()
+            && !self.is_as_release_0_5()
+            && retired_at.is_some_and(|at| at < cursor.time)
+            && (cursor.fleet + 1..=cursor.version).contains(&self.index.outline(id).head.sensors_version)
     }
 
     /// A backlog moves no cursor until all of it has come, and needs nothing more of its depot.
@@ -175,10 +187,11 @@ impl State {
             // A release comes once the depot has taken what its broker had queued.
             let has_taken_all = || self.has_heard_of_retirement(id) && self.is_released(id, self.last_departure(id));
             let is_to_shut = is_retired && has_taken_all() && !self.is_as_release_0_4;
+            let (time, can_hear) = (self.cursor(id).time, !self.cannot_hear(id));
             let depot = &mut self.depots[id as usize];
-            has_shut_any |= is_to_shut && !std::mem::replace(&mut depot.is_shut, true);
-            let time = depot.reported.cursor.time;
-            depot.arrears.iter_mut().filter(|it| it.heard.1 < time).for_each(|it| it.heard = (self.now, time));
+            has_shut_any |= is_to_shut && !depot.retirement.is_let_go() && depot.retirement.shut();
+            let getting_on = depot.arrears.iter_mut().filter(|it| it.heard.1 < time && can_hear);
+            getting_on.for_each(|it| it.heard = (self.now, time));
         }
         if has_shut_any {
             self.revise(&self.catalog.clone(), false);

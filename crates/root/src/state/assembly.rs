@@ -70,7 +70,10 @@ impl State {
             (new.reported.cursor, new.reported.silent) =
                 (Cursor { reset_at: depot.reset_at, ..depot.cursor }, depot.silent);
             new.losses = LossHistory::imported(depot.reset_at, depot.forgotten);
-            (new.via, new.released) = (depot.via, depot.released);
+            new.via = depot.via;
+            if depot.released {
+                new.retirement.let_go(None);
+            }
         }
         parts.cohorts.into_iter().filter(|it| !it.members.is_empty()).for_each(|it| state.add_orphan(it));
         state.fill_ledger(ledger, last_ran);

@@ -8,16 +8,16 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, HubId, Time};
 
-use super::departures::LastValues;
 use super::grants::Grants;
 use super::liveness::Liveness;
 use super::loss_history::LossHistory;
 use super::ownership::Ownership;
+use super::retirement::Retirement;
 use super::revisions::Revisions;
 use crate::{LinkId, State};
 use tiertrack_protocol::message::{CohortId, Membership, ReportedState, RootToHub, Sync};
 use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::{CoveredRelease, Cursor, Intervals, Shared};
+use tiertrack_protocol::{CoveredRelease, Cursor, Intervals};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Depot {
@@ -33,15 +33,11 @@ pub(crate) struct Depot {
     pub dating: super::dating::Dating,
     /// Its hub has been told to park it.
     pub evicted: bool,
-    /// It has left the fleet, and nothing waits for it any more.
-    pub released: bool,
+    pub retirement: Retirement,
     /// See [`super::held`].
     #[serde(default)]
     pub is_held: bool,
     pub arrears: Option<super::arrears::Arrears>,
-    /// It has reported its retirement. It may go on reporting, but it has no tokens and no row waits for it.
-    #[serde(default)]
-    pub is_shut: bool,
     /// When another depot last had readings to pass on to it, while it was retired.
     pub wanted_at: Option<Mono>,
     /// As in its [`tiertrack_protocol::warrant::Terms`].
@@ -50,6 +46,9 @@ pub(crate) struct Depot {
     pub failed_search: Option<Box<super::doubts::FailedSearch>>,
     /// The last that has come back with the history, or that the root has imposed.
     pub release: Option<Box<CoveredRelease>>,
+    /// An operator has said not to wait for it to release the stays that had ended by this version.
+    #[serde(default)]
+    pub release_ordered: tiertrack_query::Version,
     /// Part of a backlog that no hub is sending at present.
     pub(super) staged: Option<super::staged::Staged>,
     /// While it was retired, it had a reading of this log time that was not covered when it said so, at that time. Only a cursor
@@ -65,8 +64,6 @@ pub(crate) struct Depot {
     /// Its last [`Lead`](tiertrack_protocol::warrant::Lead), less the state's clock then. `None` until this release has moved its cursor.
     #[serde(default)]
     pub lead: Option<tiertrack_protocol::time::ClockOffset>,
-    /// While it is retired.
-    pub last_values: Option<Shared<LastValues>>,
     /// When it reported each release of moved sensors.
     #[serde(default)]
     pub released_at: std::collections::BTreeMap<tiertrack_query::Version, Time>,
@@ -85,21 +82,20 @@ impl Default for Depot {
             losses: LossHistory::default(),
             dating: Default::default(),
             evicted: false,
-            released: false,
+            retirement: Retirement::default(),
             is_held: false,
             arrears: None,
-            is_shut: false,
             wanted_at: None,
             written_off_to: None,
             failed_search: None,
             release: None,
+            release_ordered: 0,
             staged: None,
             uncounted: None,
             breaks_at: None,
             values_asked: None,
             rounds_undrained: 0,
             lead: None,
-            last_values: None,
         }
     }
 }

@@ -169,7 +169,8 @@ impl State {
     pub(super) fn follow_access(&mut self) {
         let access = DepotAccess::new(self.access.tokens(), self.access.revoked(), &self.index.depots);
         let retired = (0..).zip(&self.catalog.depots).filter(|(_, entry)| entry.retired_at.is_some());
-        let shut = retired.map(|it| it.0).filter(|&id| self.depots.get(id as usize).is_some_and(|it| it.is_shut));
+        let shut =
+            retired.map(|it| it.0).filter(|&id| self.depots.get(id as usize).is_some_and(|it| it.retirement.is_shut()));
         self.index.access = DepotAccess { shut: shut.collect(), ..access }.into();
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_protocol::message::{CohortId, RootToHub, WantValues};
 use tiertrack_protocol::timing::{VALUES_RETRY, VALUES_WAIT};
 use tiertrack_protocol::validate::has_few_windows;
-use tiertrack_protocol::{DepotConfig, Digest, Intervals, Silence, Silent};
+use tiertrack_protocol::{Cursor, DepotConfig, Digest, Intervals, Silence, Silent};
 use tiertrack_query::{Catalog, Cell, DepotId, HubId, Key, MeasureNo, Query, Span, Spans, Time, Version};
 
 use super::State;
@@ -22,7 +22,7 @@ use super::depots::List;
 /// Each ask carries a config, so they are spaced further and further apart, up to so many times [`VALUES_RETRY`].
 const MOST_BACKOFF: u32 = 20;
 
-/// What a retired depot had in the answers. If it is brought back, so is this, and it carries on as if it had been away.
+/// What a retired depot had in the answers. If it is taken back, so are its windows, and it carries on as if it had been away.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LastValues {
     parts: Spans<Cell>,
@@ -40,7 +40,7 @@ impl State {
 
     fn is_departing(&self, id: DepotId) -> bool {
         let depot = &self.depots[id as usize];
-        self.must_break(id) || (self.is_to_be_let_go(id) && !depot.released && !self.awaits_arrears(id))
+        self.must_break(id) || (self.is_to_be_let_go(id) && !depot.retirement.is_let_go() && !self.awaits_arrears(id))
     }
 
     /// A retired depot does too, if it has more to hand over.
@@ -67,7 +67,7 @@ impl State {
         for &depot in &departing {
             let Some(id) = self.depots[depot as usize].cohort else {
                 if self.is_departing(depot) {
-                    self.release(depot);
+                    self.release(depot, None);
                 }
                 continue;
             };
@@ -114,7 +114,9 @@ impl State {
             (hubs.filter(|&hub| self.hubs[hub as usize].is_up()).cycle(), depot.values_asked.map_or(0, |it| it.1));
         let Some(hub) = well.nth(times as usize % self.hubs.len()) else { return };
         let config = DepotConfig { digest: self.index.digest(id), ..DepotConfig::default() }.into();
-        let want = WantValues { name: entry.name.clone(), depot: id, cursor: self.cursor(id), config };
+        // The fleet decides only which sensors are in `latest`.
+        let cursor = Cursor { fleet: self.cursor(id).fleet.max(depot.retirement.latest_from()), ..self.cursor(id) };
+        let want = WantValues { name: entry.name.clone(), depot: id, cursor, config };
         self.depots[id as usize].values_asked = Some((self.now, times.saturating_add(1)));
         self.tell(hub, self.with_configs(RootToHub::WantValues(want.into()), [id].into()));
     }
@@ -173,31 +175,37 @@ impl State {
             }
         }
         self.end_waits(id);
-        if let [only] = members[..]
-            && !is_replaced
-            && self.is_to_be_let_go(only)
-        {
-            let depot = &mut self.depots[only as usize];
+        // A migration that has replaced them leaves nothing to take back. Nor did earlier releases, of several depots'.
+        let is_alone = members.len() == 1;
+        let can_take_back = !is_replaced && (is_alone || !self.is_as_release_0_5());
+        for member in members {
+            let depot = &mut self.depots[member as usize];
             let (per_depot, silent) = (depot.reported.per_depot.clone(), depot.reported.silent.clone());
-            depot.last_values = Some(LastValues { parts, per_depot, silent }.into());
+            let parts = if is_alone { parts.clone() } else { Spans::new() };
+            if can_take_back && !is_alone {
+                depot.retirement.leave_in_ledger();
+            }
+            self.release(member, can_take_back.then_some(LastValues { parts, per_depot, silent }));
         }
-        members.into_iter().for_each(|member| self.release(member));
         self.unsettled.extend(self.cohorts[&id].grants.amounts().map(|(cell, _)| cell));
         self.fence(id);
     }
 
-    fn release(&mut self, id: DepotId) {
+    /// Lets a retired depot go, with what it takes to carry on. Any other breaks.
+    fn release(&mut self, id: DepotId, values: Option<LastValues>) {
         assert!(self.hub_of(id).is_none(), "a depot is released only once no report can move its cursor");
         self.transfer(id, None);
         self.take_last_report(id);
         let (old, is_retired) = (self.cursor(id), self.is_to_be_let_go(id));
         let per_depot = self.depots[id as usize].reported.per_depot.iter().map(|(key, _)| (key, None)).collect();
-        self.move_depot(id, if is_retired { old } else { old.after_break() }, &per_depot);
+        let new = if is_retired { old } else { self.depots[id as usize].losses.after_break(old) };
+        self.move_depot(id, new, &per_depot);
         self.cut_excursions(id, old.time, is_retired);
         let depot = &mut self.depots[id as usize];
         (depot.breaks_at, depot.values_asked) = (None, None);
         if is_retired {
-            (depot.reported.silent, depot.released) = (Silent::default(), true);
+            depot.reported.silent = Silent::default();
+            depot.retirement.let_go(values);
             return self.record_letting_go(id);
         }
         // It stays as fresh as it was, but no sensor has a reading after the break.
@@ -205,19 +213,20 @@ impl State {
         let working = sensors.filter(|(sensor, _)| sensor.is_working_in(old.fleet));
         depot.reported.silent = Silent(working.map(|(_, no)| (no, Silence::default())).collect());
         depot.losses.broke(old);
+        depot.retirement.part_from_ledger();
         // Older queries have been held for earlier breaks already, and a group that they have gained since lost nothing.
         self.hold_forgotten_windows(id, old.version + 1);
         self.hold_unfilled(id, old.filling.filled, old.newest, |query| query.born <= old.version);
     }
 
-    /// Call after a change of fleet. A depot that is back and was still waiting to be let go simply carries on. One that was let go
-    /// together with others, whose values nobody could part, has to break.
+    /// Call after a change of fleet. A depot that is back and was still waiting to be let go simply carries on. One that an earlier
+    /// release let go together with others has to break.
     pub(super) fn follow_retirements(&mut self, before: &Catalog) {
         for id in 0..before.depots.len() as DepotId {
             match (before.depots[id as usize].retired_at, self.catalog.depots[id as usize].retired_at) {
                 (Some(_), None) => {
-                    self.depots[id as usize].is_shut = false;
                     self.readmit(id);
+                    self.depots[id as usize].retirement.bring_back();
                 }
                 (None, Some(_)) => self.begin_arrears(id),
                 _ => {}
@@ -226,27 +235,33 @@ impl State {
     }
 
     pub(super) fn readmit(&mut self, id: DepotId) {
+        let retired_by = if self.is_as_release_0_5() { 0 } else { self.index.outline(id).head.sensors_version };
         let depot = &mut self.depots[id as usize];
-        if !std::mem::take(&mut depot.released) {
+        if !depot.retirement.is_let_go() {
             (depot.evicted, depot.values_asked) = (false, None);
             let fenced = depot.arrears.take().and(depot.cohort).filter(|_| self.is_as_release_0_4);
             fenced.into_iter().for_each(|cohort| self.fence(cohort));
-        } else if let Some(values) = depot.last_values.take() {
+            return;
+        }
+        // Whatever a hub has of it may include `latest`.
+        depot.ownership.forget_places();
+        if let Some(values) = depot.retirement.take_back(retired_by) {
             self.put_back(id, LastValues::clone(&values));
         } else if depot.reported.cursor.covered_to().is_some() {
             let is_quiet = depot.losses.is_quiet_at(depot.reported.cursor);
             depot.breaks_at = Some(depot.reported.cursor.time);
-            self.release(id);
+            self.release(id, None);
             self.depots[id as usize].losses.was_brought_back = is_quiet;
         }
     }
 
-    /// Undoes [`State::dissolve`]. A window's maximum may stay where it was entered, since the depot will only raise it. But the width that
+    /// Undoes [`State::dissolve`], for windows. A window's maximum may stay where it was entered, since the depot will only raise it. But the width that
     /// it left there must go, or the window would never settle. That can be told from another's only if no other has left any.
     fn put_back(&mut self, depot: DepotId, LastValues { parts, per_depot, silent }: LastValues) {
         let id = self.new_cohort(None);
         self.transfer(depot, Some(id));
-        for (key, span) in parts {
+        let has_latest = self.depots[depot as usize].retirement.latest_from() <= self.cursor(depot).fleet;
+        for (key, span) in parts.into_iter().filter(|it| it.0.window.is_some() || has_latest) {
             let Some(rule) = self.rule(key.id) else { continue };
             self.set_part(id, key, Some(span));
             if !rule.fold.is_extreme() {
@@ -261,8 +276,20 @@ impl State {
             }
         }
         self.unsettled.extend(self.index.outline(depot).cells());
-        self.move_depot(depot, self.cursor(depot), &per_depot.iter().map(|(key, span)| (key, Some(span))).collect());
+        let per_depot = per_depot.iter().filter(|it| it.0.window.is_some() || has_latest);
+        self.move_depot(depot, self.cursor(depot), &per_depot.map(|(key, span)| (key, Some(span))).collect());
         self.depots[depot as usize].reported.silent = silent;
+    }
+
+    /// Call with the exact `values` that a hub brings for a depot. Returns whether they were in the ledger, and not in its cohort.
+    pub(super) fn take_from_ledger(&mut self, depot: DepotId, values: &Spans<Cell>) -> bool {
+        let was_there = self.depots[depot as usize].retirement.part_from_ledger();
+        for (&key, &span) in values.iter().filter(|_| was_there) {
+            if self.rule(key.id).is_some_and(|rule| !rule.fold.is_extreme()) {
+                self.enter(key, Span::ZERO.minus(span));
+            }
+        }
+        was_there
     }
 
     /// A query learns of a depot's earlier readings from its log. If the depot breaks first, those windows can never be
@@ -286,6 +313,6 @@ impl State {
 
 impl super::cohort::Depot {
     fn has_left_no_width(&self) -> bool {
-        !self.released && self.losses.last_words().is_empty()
+        !self.retirement.is_let_go() && !self.retirement.is_in_ledger() && self.losses.last_words().is_empty()
     }
 }

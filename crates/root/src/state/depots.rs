@@ -75,11 +75,11 @@ impl Filing {
     fn of(id: DepotId, depot: &Depot, catalog: &Catalog, tuning: Tuning) -> Filing {
         let entry = &catalog.depots[id as usize];
         let is_leaving = match entry.retired_at {
-            Some(_) => !depot.released,
+            Some(_) => !depot.retirement.is_let_go(),
             None => depot.breaks_at == Some(depot.reported.cursor.time),
         };
         let is_placed = depot.ownership.placed_at().next().is_some();
-        let is_late = !depot.released && (depot.liveness.is_overdue() || depot.cohort.is_none());
+        let is_late = !depot.retirement.is_let_go() && (depot.liveness.is_overdue() || depot.cohort.is_none());
         let is_quiet = entry.stale_after.is_quiet();
         // Any other is judged at every beat, which spares filing it again at each.
         let is_resting = is_quiet && !depot.liveness.is_overdue();
@@ -90,7 +90,7 @@ impl Filing {
             quiet_in: depot.cohort.filter(|_| is_quiet),
             is_touched: false,
             is_in: [is_leaving, is_placed, depot.ownership.is_contested(), depot.staged.is_some(), is_late],
-            unplaced_at: (depot.cohort.is_none() && !depot.released).then_some(entry.home),
+            unplaced_at: (depot.cohort.is_none() && !depot.retirement.is_let_go()).then_some(entry.home),
         }
     }
 }
@@ -186,7 +186,7 @@ impl Files {
 }
 
 fn seat_of(depot: &Depot) -> Option<Option<CohortId>> {
-    (!depot.released).then_some(depot.cohort)
+    (!depot.retirement.is_let_go()).then_some(depot.cohort)
 }
 
 impl Index<usize> for Depots {

@@ -385,7 +385,7 @@ impl State {
     /// Call after a change of rules, and before layouts are revised, since they lose the rules that this forgets.
     pub(super) fn follow_rules(&mut self) {
         let (depots, index, version) = (&self.depots, &self.index, self.catalog.version);
-        let has_left = |id: DepotId| depots[id as usize].released;
+        let has_left = |id: DepotId| depots[id as usize].retirement.is_let_go();
         // A layout that has an ended rule has its version, once it has been revised.
         let may_have =
             |id, terms: RuleTerms| terms.version() == version || terms.version() <= index.outline(id).version;
@@ -411,7 +411,7 @@ impl State {
         if self.catalog.rules.awaited().count() <= MAX_ENDED_RULES {
             return Ok(());
         }
-        let working = self.depots.iter().zip(&self.catalog.depots).filter(|(depot, _)| !depot.released);
+        let working = self.depots.iter().zip(&self.catalog.depots).filter(|(depot, _)| !depot.retirement.is_let_go());
         let last = working.min_by_key(|(depot, _)| depot.reported.cursor.time).map_or("", |(_, entry)| &entry.name);
         Err(Problems(vec![format!(
             "{MAX_ENDED_RULES} rules have ended that depot `{last}` has yet to report its excursions under; connect it, or \

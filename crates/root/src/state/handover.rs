@@ -59,6 +59,7 @@ impl State {
                 boot_ends: self.depots[depot as usize].losses.boot_ends_to_tell(self.cursor(depot)),
                 release: self.forgotten_release(depot),
                 staged_through: self.staged_through(depot),
+                latest_from: self.depots[depot as usize].retirement.latest_from(),
                 warrant: self.warrant(depot, Some(verdict.0.into())),
                 ..Place::default()
             };
@@ -70,10 +71,12 @@ impl State {
     }
 
     /// How many depots a hub must bring to take a cohort whole. That is refused if another has joined it meanwhile. An overdue
-    /// depot has no time to try again, so it is not said to be alone at a hub that is up, and its values are sent.
+    /// depot has no time to try again, so it is not said to be alone at a hub that is up, and its values are sent. So are those of one that
+    /// has them in the ledger.
     fn peers(&self, depot: DepotId, id: CohortId) -> u32 {
         let may_grow = self.cohorts[&id].hub.is_some_and(|hub| self.hubs[hub as usize].is_up());
-        let least = if may_grow && self.depots[depot as usize].liveness.is_overdue() { 2 } else { 0 };
+        let record = &self.depots[depot as usize];
+        let least = if may_grow && record.liveness.is_overdue() || record.retirement.is_in_ledger() { 2 } else { 0 };
         self.cohorts[&id].members.len().max(least) as u32
     }
 
@@ -126,7 +129,10 @@ impl State {
         let from = adoption.from;
         let parked_in = |&(id, _): &(DepotId, Time)| {
             let cohort = self.depots.get(id as usize)?.cohort.filter(|&it| from.is_some_and(|from| from != it))?;
-            Some(cohort).filter(|it| self.cohorts[it].hub.is_none() && self.cohorts[it].members.len() == 1)
+            // It may have been let go and taken back instead, which has taken it out of `latest`.
+            let has_same_values = self.depots[id as usize].retirement.latest_from() <= self.cursor(id).fleet;
+            Some(cohort)
+                .filter(|it| self.cohorts[it].hub.is_none() && self.cohorts[it].members.len() == 1 && has_same_values)
         };
         // Merged values cannot be parted.
         if adoption.values.is_some() && adoption.depots.iter().any(|it| parked_in(it).is_none()) {
@@ -154,7 +160,10 @@ impl State {
             && self.has_room(to, &adoption.depots, adoption.values.as_ref().map_or(0, Spans::len))
             && match (adoption.from, &adoption.values) {
                 (None, _) => true,
-                (Some(from), None) => self.cohorts[&from].members.len() == adoption.depots.len(),
+                (Some(from), None) => {
+                    self.cohorts[&from].members.len() == adoption.depots.len()
+                        && !self.depots[adoption.depots[0].0 as usize].retirement.is_in_ledger()
+                }
                 // A query may have been deleted since the hub worked these out.
                 (Some(_), Some(values)) => values.iter().all(|(&key, &span)| {
                     self.rule(key.id).is_none() || (self.cell_is_sane(key, span) && span.width() == 0)
@@ -181,7 +190,8 @@ impl State {
             return self.unsettled.extend(cells.collect::<foldhash::HashSet<_>>());
         };
 
-        let subtracted = adoption.values.is_some();
+        let is_in_cohort = |values: &Spans<Cell>| !self.take_from_ledger(adoption.depots[0].0, values);
+        let subtracted = adoption.values.as_ref().is_some_and(is_in_cohort);
         let moved: Spans<Cell> = adoption.values.unwrap_or_else(|| self.cohorts[&from].intervals.iter().collect());
         self.move_parts(from, to, moved, subtracted);
         let (gone, shared) = self.drop_residue(from, &Vec::from_iter(adoption.depots.iter().map(|it| it.0)));

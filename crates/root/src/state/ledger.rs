@@ -202,7 +202,8 @@ impl State {
 
     /// How far half of the depots are covered, and the time that half of those with readings have one as new as.
     fn medians(&self) -> [Time; 2] {
-        let cursors = || self.depots.iter().filter(|depot| !depot.released).map(|depot| depot.reported.cursor);
+        let cursors =
+            || self.depots.iter().filter(|depot| !depot.retirement.is_let_go()).map(|depot| depot.reported.cursor);
         let newest = cursors().map(|cursor| cursor.newest).filter(|&time| time >= YEAR_2000);
         [Vec::from_iter(cursors().map(|cursor| cursor.time)), Vec::from_iter(newest)].map(|mut times| {
             times.sort_unstable();

@@ -24,6 +24,8 @@ pub(crate) struct LossHistory {
     /// See [`boot_ends`].
     #[serde(default)]
     boot_ends: Vec<Mark>,
+    /// While it has pending readings, a log time before any of them was kept.
+    pending_after: Option<Time>,
 }
 
 impl LossHistory {
@@ -76,6 +78,9 @@ impl LossHistory {
     }
 
     pub(super) fn cursor_moved(&mut self, old: Cursor, new: Cursor) {
+        // Those that outlive a break are logged again after it.
+        let known = self.pending_after.filter(|_| !new.is_at_break());
+        self.pending_after = known.or(Some(old.time.max(0))).filter(|_| new.pending > 0);
         if new.log != old.log && old.time >= 0 {
             self.restarted_at = Some(new.time);
         }
@@ -85,6 +90,12 @@ impl LossHistory {
         if (new.reset_at != old.reset_at || old.is_at_break()) && !new.is_at_break() {
             self.resumed_at = Some(new.time);
         }
+    }
+
+    /// The cursor at which a depot that breaks at this one starts afresh. Its pending readings may have been in the log that is gone.
+    pub(super) fn after_break(&self, cursor: Cursor) -> Cursor {
+        let next = cursor.after_break();
+        Cursor { reset_at: self.pending_after.filter(|_| cursor.pending > 0).or(next.reset_at), ..next }
     }
 
     /// Whether, at this cursor, no alarm is due for a lost disk.

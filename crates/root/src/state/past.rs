@@ -45,7 +45,7 @@ impl State {
 
     /// Makes a new sliding query that names no `from` begin after the last break. Its rows would otherwise be held until that had slid out.
     pub(super) fn clear_of_breaks(&self, name: &str, text: QueryText, now: Time) -> QueryText {
-        let breaks = self.depots.iter().filter(|it| !it.released).flat_map(|it| it.losses.forgotten());
+        let breaks = self.depots.iter().filter(|it| !it.retirement.is_let_go()).flat_map(|it| it.losses.forgotten());
         let from = breaks.map(|it| it.1).max().filter(|_| text.from.is_none()).and_then(|newest| {
             let (every, over) = self.catalog.new_sliding_row(name, &text)?;
             (newest >= every.shift(now, -over / every.length())).then(|| When::Millis(every.end_of(newest.min(now))))

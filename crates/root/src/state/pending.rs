@@ -1,4 +1,4 @@
-//! Operators' orders about pending readings. The root only records them: the readings are at their depots.
+//! Operators' orders about pending readings. The readings are at their depots, so the root records an order and ends its own waits.
 
 use tiertrack_protocol::END_OF_TIME;
 use tiertrack_protocol::answers::AuditEntry;
@@ -46,10 +46,13 @@ impl State {
         action: PendingAction,
         chosen: &Chosen<String>,
     ) -> Outcome {
-        let id = match self.choose_pending(depot, chosen) {
-            Ok((id, _)) => id,
+        let (id, sensor) = match self.choose_pending(depot, chosen) {
+            Ok((id, chosen)) => (id, chosen.sensor),
             Err(error) => return Outcome::Refused(Problems(vec![error.to_string()])),
         };
+        if action == PendingAction::Accept && !self.is_as_release_0_5() {
+            self.order_releases(id, sensor);
+        }
         let is_written_off = self.written_off_by(depot, action, chosen).is_some() && !self.is_as_release_0_4;
         let known_to = Some(self.cursor(id).time).max(self.depots[id as usize].arrears.map(|it| it.to));
         let written_off_to = known_to.filter(|_| is_written_off);

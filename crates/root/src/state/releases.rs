@@ -4,11 +4,14 @@
 //! that fits their cursor and has those readings. So the history names the log that was released, and the depot is held to it.
 //!
 //! A retired depot may never report a release. So when another depot asks about one that is away, the root **imposes** it at the cursor.
+//! So it does for any depot, once an operator has accepted readings that wait for that.
 //! If that depot turns up, whatever it has logged for those sensors since is passed on.
+
+use std::collections::BTreeSet;
 
 use tiertrack_protocol::history::Act;
 use tiertrack_protocol::{CoveredRelease, Cursor};
-use tiertrack_query::{Departure, DepotId, Time, Version};
+use tiertrack_query::{Departure, DepotId, SensorNo, Time, Version};
 
 use super::State;
 
@@ -30,13 +33,34 @@ impl State {
         recorded.or(self.unsigned_to).filter(|_| self.cursor(depot).released >= version)
     }
 
-    /// Releases all the stays that have ended at a depot, if it is retired and nothing waits for it.
+    /// Call when an operator accepts what is pending at a depot, of one sensor or of all. The depots that those came from are parked if they
+    /// are away, since a release can be imposed only where no report can move the cursor.
+    pub(super) fn order_releases(&mut self, at: DepotId, sensor: Option<SensorNo>) {
+        let entry = &self.catalog.depots[at as usize];
+        let name = |no: SensorNo| &entry.sensors[usize::from(no)].name;
+        let stays = entry.stays.iter().filter(|(no, _)| sensor.is_none_or(|it| name(it) == name(**no)));
+        for id in BTreeSet::from_iter(stays.flat_map(|(_, stay)| stay.earlier.keys().copied())) {
+            let last = self.last_departure(id);
+            if id == at || self.is_released(id, last) {
+                continue;
+            }
+            let is_away = self.hub_of(id).is_some() && self.depots[id as usize].liveness.is_overdue();
+            let depot = &mut self.depots[id as usize];
+            depot.release_ordered = last;
+            if let Some(cohort) = depot.cohort.filter(|_| is_away && !std::mem::replace(&mut depot.evicted, true)) {
+                self.fence(cohort);
+            }
+        }
+    }
+
+    /// Releases all the stays that have ended at a depot, if no hub speaks for it and nobody is to wait for it.
     pub(super) fn impose_release(&mut self, depot: DepotId) {
         let is_retired = self.catalog.depots[depot as usize].retired_at.is_some();
-        let is_gone = is_retired && self.hub_of(depot).is_none() && !self.awaits_arrears(depot);
-        // More than that cursor covers may have counted there.
-        let is_gone = is_gone && self.forgotten_to(depot).is_none();
-        if is_gone && !self.is_as_release_0_4 && !self.is_released(depot, self.last_departure(depot)) {
+        // More than a restored cursor covers may have counted there.
+        let is_gone = is_retired && !self.awaits_arrears(depot) && self.forgotten_to(depot).is_none();
+        let is_ordered = self.depots[depot as usize].release_ordered >= self.last_departure(depot);
+        let may_impose = (is_gone || is_ordered) && self.hub_of(depot).is_none();
+        if may_impose && !self.is_as_release_0_4 && !self.is_released(depot, self.last_departure(depot)) {
             let release = self.enter_release(depot, self.last_departure(depot));
             self.recall_release(depot, release);
         }

@@ -132,7 +132,7 @@ impl State {
             if let Some(renumbering) = &renumbering {
                 let depot = &mut self.depots[at];
                 depot.reported.per_depot.renumber(renumbering);
-                depot.last_values.iter_mut().for_each(|values| values.per_depot.renumber(renumbering));
+                depot.retirement.values_mut().into_iter().for_each(|values| values.per_depot.renumber(renumbering));
             }
             (outlines[at], news[at]) = (outline, Some((change, renumbering)));
         }

@@ -1,6 +1,6 @@
 //! Takes retired sensors back into the queries and rules that left them out, before more of their readings count.
 //!
-//! A depot asks for that, and holds its reports until its config has it. For a retired depot that turns up, the root does so unasked.
+//! A depot asks for that, and holds its reports until its config has it. For a retired depot that has yet to report its retirement, the root does so unasked.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +8,7 @@ use tiertrack_protocol::history::Act;
 use tiertrack_query::{DepotId, Millis, SensorNo, Time};
 
 use super::State;
+use super::depots::List;
 
 /// A revival reaches this far ahead, so that a depot can cause only one for each sensor in that time.
 const AHEAD: Millis = 86_400_000;
@@ -36,6 +37,19 @@ impl State {
     fn gone_with(&self, depot: DepotId) -> Vec<(SensorNo, Time)> {
         let now = self.ticked_at.unwrap_or(0);
         self.catalog.gone_with(depot, self.cursor(depot).fleet, now).into_iter().map(|no| (no, now)).collect()
+    }
+
+    /// Call before a query or a rule is put. It would leave out retired depots, but one that has yet to hear of that logs on.
+    pub(super) fn revive_unheard(&mut self) {
+        let now = self.ticked_at.unwrap_or(0);
+        self.file_depots();
+        for depot in self.depots.list(List::Leaving) {
+            let (entry, fleet) = (&self.catalog.depots[depot as usize], self.cursor(depot).fleet);
+            if entry.retired_at.is_some() && !self.is_as_release_0_5() {
+                let unheard = (0..=SensorNo::MAX).zip(&entry.sensors).filter(|it| !it.1.is_retired_by(fleet));
+                self.revive(depot, &Vec::from_iter(unheard.map(|it| (it.0, now))));
+            }
+        }
     }
 
     /// Call before a retired depot that was let go is placed again.

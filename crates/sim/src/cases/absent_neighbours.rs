@@ -167,14 +167,16 @@ fn a_retired_depot_whose_log_no_hub_has_names_the_neighbour_that_it_waits_for() 
 }
 
 #[test]
-fn retired_depots_whose_values_nobody_could_part_break_when_they_are_brought_back() {
+fn retired_depots_whose_values_nobody_could_part_carry_on_when_they_are_brought_back() {
     let mut world = retire_beside_an_absent_neighbour(true, false);
     after(&mut world, Action::Retire { node: AWAY }, 5000);
     assert_eq!(world.shown.0.retired.len(), 2);
     after(&mut world, Action::BringBack { node: RETIRED }, 0);
     after(&mut world, Action::Heal, 30_000);
     come_to_rest(&mut world).unwrap();
-    assert!(world.shown.0.sources.iter().any(|source| source.depot == "d1" && source.broke_at.is_some()));
+    assert!(
+        world.shown.0.sources.iter().any(|source| source.depot == "d1" && source.broke_at.is_none() && !source.stale)
+    );
 }
 
 /// The oracle demands that it is current 30 s after it has a path, which it has through the other hub throughout.

@@ -9,14 +9,18 @@ use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Millis, Reading, SensorNo, Time};
 use tiertrack_root::{Change, Command};
 
-use super::after;
 use super::fixtures::{
     self, COLD, CUT, DEPOT, MEND, START, WIPE, change, excursion_starts, hushed, now, play, put_rule,
 };
 use super::loans::{dump, plan};
+use super::{HOME, after, calm};
 use crate::action::Action;
+use crate::clock::DAY;
+use crate::forms::Forms;
+use crate::hub_disks::DiskFault;
 use crate::oracle::Edit;
 use crate::plan::Plan;
+use crate::question::{Aggregate, Question};
 use crate::roster::Node;
 use crate::trial::come_to_rest;
 use crate::world::World;
@@ -193,18 +197,34 @@ fn readings_that_were_discarded_while_their_depot_was_retired_and_away_stay_so_i
 }
 
 #[test]
-#[should_panic(expected = "a retired depot's last value is back")]
-fn known_issue_a_retired_depots_last_values_are_back_in_latest_when_it_turns_up() {
-    let mut latest = fixtures::count(60_000);
-    latest.every = None;
-    let mut world = hushed(Plan { questions: [("q0".into(), latest)].into(), true_clocks: false, ..plan() });
-    read(&mut world, FRIDGE);
-    play(&mut world, &[(MEND, 10_000), (KILL, 0), (RETIRE, 40_000), (START, 0)]);
-    let without_it = fixtures::all_rows(&mut world, 0)[0].value;
-    for _ in 0..1000 {
-        world.run_for(10).unwrap();
-        assert_eq!(fixtures::all_rows(&mut world, 0)[0].value, without_it, "a retired depot's last value is back");
+fn a_retired_depots_last_values_never_return_to_latest() {
+    let (back, full) = (Action::BringBack { node: DEPOT }, Action::FillDisk { depot: 1 });
+    for actions in [&[START][..], &[back, START], &[full, START, back], &[full, START, Action::Kill { node: HOME }]] {
+        let latest = |aggregate| Question { every: None, aggregate, ..fixtures::count(60_000) };
+        let questions = [("q0".into(), latest(Aggregate::Count)), ("q1".into(), latest(Aggregate::Min))].into();
+        let mut world = hushed(Plan { questions, true_clocks: false, ..plan() });
+        read(&mut world, FRIDGE);
+        play(&mut world, &[(MEND, 10_000), (KILL, 0), (RETIRE, 40_000)]);
+        for &action in actions {
+            after(&mut world, action, 0);
+            for _ in 0..1000 {
+                world.run_for(20).unwrap();
+                let values = [0, 1].map(|query| fixtures::all_rows(&mut world, query)[0].value);
+                assert_eq!(values, [Some(0.0), None], "a retired depot's last value is back: {actions:?}");
+            }
+        }
     }
+}
+
+/// The oracle sees to it that no row waits for it for long.
+#[test]
+fn a_depot_whose_disk_is_too_full_to_note_its_retirement_is_let_go_and_hands_over_once_it_has_room() {
+    let mut world = network();
+    read(&mut world, FRIDGE);
+    play(&mut world, &[(Action::FillDisk { depot: 1 }, 10_000), (RETIRE, 60_000)]);
+    assert_eq!(world.shown.0.retired.len(), 1);
+    after(&mut world, Action::FreeDisk { depot: 1 }, 0);
+    assert_eq!(outcome(&mut world), [(1, 0), (0, 0)]);
 }
 
 #[test]
@@ -301,6 +321,44 @@ fn a_query_that_is_newer_than_a_retirement_has_the_readings_that_count_later() {
 }
 
 #[test]
+fn a_query_and_a_rule_that_come_while_a_retired_depot_is_waited_for_have_its_readings() {
+    let mut world = hushed(Plan { true_clocks: false, ..plan() });
+    play(&mut world, &[(CUT, 0), (RETIRE, 100)]);
+    let time = world.control.time(world.now);
+    fixtures::put_query(
+        &mut world,
+        time,
+        Question { forms: Forms { from: Some(time), ..Forms::NONE }, ..fixtures::count(10_000) },
+    );
+    put_rule(&mut world, 5000);
+    (0..3).for_each(|_| fixtures::read(&mut world, 0, fixtures::WARM, 3000));
+    assert!(world.shown.0.retired.is_empty());
+    after(&mut world, MEND, 60_000);
+    assert_eq!((total(&mut world), excursion_starts(&world).len()), (3.0, 1));
+}
+
+/// Their hub is lost with every copy of their logs, so nobody can tell the two depots' parts of a window apart.
+#[test]
+fn depots_that_were_let_go_together_turn_up_with_no_break() {
+    for is_brought_back in [false, true] {
+        let plan = Plan { questions: [("q0".into(), fixtures::count(DAY))].into(), true_clocks: false, ..calm(1, 3) };
+        let (mut world, both) = (hushed(plan), [DEPOT, NEXT]);
+        (0..3).for_each(|_| fixtures::read(&mut world, 0, COLD, 3000));
+        both.into_iter().for_each(|node| after(&mut world, Action::cut(node, None), 0));
+        fixtures::read(&mut world, 0, COLD, 0);
+        let lose = Action::HubDisk { hub: 0, fault: DiskFault::Lost };
+        play(&mut world, &[(Action::Kill { node: HOME }, 0), (lose, 0), (Action::Start { node: HOME }, 0)]);
+        both.into_iter().for_each(|node| after(&mut world, Action::Retire { node }, 100));
+        world.run_for(60_000).unwrap();
+        assert_eq!(world.shown.0.retired.len(), 2);
+        is_brought_back.then(|| after(&mut world, Action::BringBack { node: DEPOT }, 0));
+        after(&mut world, MEND, 60_000);
+        let (cursor, rows) = (world.control.state.cursor(1), fixtures::all_rows(&mut world, 0));
+        assert_eq!((cursor.readings, cursor.broke_at, rows.last().unwrap().value), (4, None, Some(4.0)));
+    }
+}
+
+#[test]
 fn a_newer_query_has_the_readings_of_a_retired_depot_that_turns_up_while_a_hub_is_awaited() {
     for hub in [0, 1].map(Node::Hub) {
         let mut world = network();
@@ -385,12 +443,6 @@ fn crash_after_a_discard(writes: usize) -> u64 {
 }
 
 #[test]
-fn a_discard_outlasts_a_crash_before_its_depots_welcome_or_well_after_it() {
-    assert_eq!([0, 10].map(crash_after_a_discard), [0, 0]);
-}
-
-#[test]
-#[should_panic(expected = "a discarded reading counts")]
-fn known_issue_a_discarded_reading_counts_if_its_depot_crashes_just_after_it_is_brought_back() {
-    assert_eq!((1..5).map(crash_after_a_discard).sum::<u64>(), 0, "a discarded reading counts");
+fn a_discard_outlasts_a_crash_at_any_write_as_its_depot_is_brought_back() {
+    assert_eq!([0, 1, 2, 3, 4, 10].map(crash_after_a_discard), [0; 6]);
 }

@@ -84,6 +84,26 @@ fn with_every_hubs_disk_lost_totals_and_the_log_after_them_come_from_the_archive
     come_to_rest(&mut world).unwrap();
 }
 
+/// The depot is rebuilt from totals while the archive is down, and keeps no log from before them.
+#[test]
+fn a_hub_whose_disk_is_full_archives_what_a_rebuilt_depot_lacks_and_a_watcher_has() {
+    let mut plan = Plan { has_archive: true, retention: 0, ..calm(2, 1) };
+    plan.tuning.archive_every = Duration::from_secs(2);
+    let mut world = run(plan, 20_000);
+    after(&mut world, Action::ArchiveDown { millis: 220_000 }, 180_000);
+    after(&mut world, Action::Wipe { depot: 0 }, 3000);
+    lose_hub_disk(&mut world, 0);
+    after(&mut world, Action::HubDisk { hub: 0, fault: DiskFault::Full }, 0);
+    after(&mut world, Action::Start { node: HOME }, 0);
+    rebuild(&mut world);
+    assert_eq!(world.sites[0].disk().gaps().len(), 1);
+    let rebuilt_at = now(&world);
+    world.run_for(180_000).unwrap();
+    let source = &world.shown.0.sources[0];
+    assert!(source.archived_to > Some(rebuilt_at) && source.unarchived.is_none(), "{source:?}");
+    assert_eq!(source.hub, "h0");
+}
+
 #[test]
 fn a_fetch_carries_on_from_another_hub_when_its_own_dies() {
     let mut world = run(Plan::quiet(&[1, 0], 40, [("q0".into(), count(HOUR))].into()), 900_000);

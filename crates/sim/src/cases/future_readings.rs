@@ -50,8 +50,7 @@ fn a_sensor_that_sends_only_late_readings_is_told_of_until_it_reads_in_order() {
 
 /// As when they share a time server. The sensors keep true time, and so are "more than a minute ahead of a clock that the depot has confirmed".
 #[test]
-#[should_panic(expected = "a true reading is rejected")]
-fn known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings() {
+fn a_slow_clock_that_every_node_shares_rejects_true_readings_and_says_so() {
     let mut world = hushed(plan());
     world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
     world.now += HOUR;
@@ -59,10 +58,9 @@ fn known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings() {
         play(&mut world, &[(Action::SetClock { node, error: -HOUR / 2 }, 0), (Action::Start { node }, 0)]);
     }
     world.run_for(60_000).unwrap();
-    let is_rejected = rejects_a_true_reading(&mut world);
+    assert!(rejects_a_true_reading(&mut world), "the limit in docs/known-issues/limits.md no longer holds");
     world.run_for(10_000).unwrap();
-    assert_eq!(source(&mut world).rejecting.len(), usize::from(is_rejected));
-    assert!(!is_rejected, "a true reading is rejected");
+    assert_eq!(source(&mut world).rejecting.len(), 1);
 }
 
 /// The thief runs a depot of their own with its key. The real one is then given a new disk.

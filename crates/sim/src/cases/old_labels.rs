@@ -11,7 +11,7 @@ use crate::clock::{DAY, EPOCH, YEAR};
 use crate::excursions::Rule;
 use crate::oracle::Edit;
 use crate::plan::Plan;
-use crate::question::{Column, Condition, Question};
+use crate::question::{Aggregate, Column, Condition, Question};
 use crate::roster::Node;
 use crate::trial::come_to_rest;
 use crate::world::World;
@@ -634,8 +634,7 @@ fn log_that_is_ahead_keeps_its_labels_after_a_restore_and_a_lost_disk() {
 }
 
 #[test]
-#[should_panic(expected = "the sensor has left `latest`")]
-fn known_issue_an_old_images_reading_takes_a_relabelled_sensor_out_of_latest() {
+fn an_old_images_reading_leaves_a_relabelled_sensor_in_latest() {
     let latest = Question { every: None, ..fixtures::count(DAY) };
     let mut world = hushed(Plan { questions: [("q0".into(), latest)].into(), ..plan() });
     play(&mut world, &[(MEND, 10_000), (BACKUP, 0), (RELABEL, 20_000)]);
@@ -645,6 +644,26 @@ fn known_issue_an_old_images_reading_takes_a_relabelled_sensor_out_of_latest() {
     read(&mut world, 0, WARM, 1000);
     play(&mut world, &[(MEND, 60_000)]);
     assert_eq!(shown(&mut world), before, "the sensor has left `latest`");
+}
+
+/// The oracle checks each row. The query comes last in one run, so that the depot has to search for `previous`.
+#[test]
+fn an_old_images_reading_is_a_relabelled_sensors_latest_with_its_own_previous() {
+    let condition = Some(Condition::Previous(std::cmp::Ordering::Greater, 1));
+    let question = Question { every: None, aggregate: Aggregate::Sum, condition, ..fixtures::count(DAY) };
+    for is_added_last in [false, true] {
+        let mut world = hushed(plan());
+        let add = |world: &mut World| fixtures::put_query(world, EPOCH + world.now, question.clone());
+        (!is_added_last).then(|| add(&mut world));
+        play(&mut world, &[(MEND, 10_000), (BACKUP, 0), (RELABEL, 20_000)]);
+        read(&mut world, 0, 0, 60_000);
+        play(&mut world, &[(CUT, 0), (RESTORE, 0), (START, 5000)]);
+        [5000, 7000].into_iter().for_each(|value| read(&mut world, 0, value, 1000));
+        play(&mut world, &[(MEND, 60_000)]);
+        is_added_last.then(|| add(&mut world));
+        world.run_for(30_000).unwrap();
+        assert_eq!(fixtures::all_rows(&mut world, 1)[0].value, Some(7.0));
+    }
 }
 
 #[test]

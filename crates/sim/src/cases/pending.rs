@@ -2,11 +2,16 @@
 
 use std::ops::ControlFlow;
 
+use tiertrack_protocol::END_OF_TIME;
+use tiertrack_protocol::inquiry::{Inquiry, InquiryResult};
+use tiertrack_protocol::pending::{Chosen, PendingAction, PendingList};
+use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Batch, Log, Time};
+use tiertrack_root::{Change, Command};
 
 use super::after;
 use super::budget::{costly, network_of};
-use super::fixtures::{COLD, hushed, now, play, wipe};
+use super::fixtures::{BACKUP, COLD, CUT, MEND, START, WIPE, hushed, now, play, read, wipe};
 use super::loans::{NEW, OLD, at_rest, dump, move_truck, plan, send, tallies};
 use crate::action::Action;
 use crate::clock::HOUR;
@@ -42,7 +47,7 @@ fn they_survive_a_restart_a_lost_disk_and_an_old_image_and_are_not_kept_twice() 
 
 /// The depot restarts while it is cut off, so it cannot tell whose clock is wrong. The move makes it rebase before it can.
 #[test]
-fn one_from_the_future_is_rejected_once_the_clock_is_confirmed_even_after_a_rebase() {
+fn one_from_the_future_waits_for_its_time_though_the_clock_is_confirmed_even_after_a_rebase() {
     for is_moved in [false, true] {
         let mut world = hushed(Plan { true_clocks: false, ..plan() });
         play(
@@ -51,11 +56,13 @@ fn one_from_the_future_is_rejected_once_the_clock_is_confirmed_even_after_a_reba
         );
         is_moved.then(|| move_truck(&mut world, (0, 1), 5000));
         let time = now(&world);
-        let receipt = send(&mut world, 0, &[(time, COLD), (time + HOUR, COLD)]);
+        let receipt = send(&mut world, 0, &[(time, COLD), (time + HOUR / 12, COLD)]);
         assert_eq!((receipt.accepted, receipt.pending), (1, 1));
         after(&mut world, Action::Mend { node: OLD }, 40_000);
-        assert_eq!(tallies(&world), [((!is_moved).into(), 0), (is_moved.into(), 0), (0, 0)]);
-        assert_eq!(world.shown.0.sources[0].rejecting.len(), 1);
+        assert_eq!(tallies(&world), [((!is_moved).into(), 1), (is_moved.into(), 0), (0, 0)]);
+        assert!(world.shown.0.sources[0].rejecting.is_empty());
+        world.run_for(HOUR / 12).unwrap();
+        assert_eq!(tallies(&world), [(2 * u64::from(!is_moved), 0), (2 * u64::from(is_moved), 0), (0, 0)]);
     }
 }
 
@@ -155,16 +162,88 @@ fn a_value_that_is_pending_rejects_none_that_may_have_counted_and_the_first_stil
 }
 
 #[test]
-#[should_panic(expected = "the loss is dated after the readings")]
-fn known_issue_a_loss_of_pending_readings_is_dated_after_they_were_logged() {
+fn a_loss_of_pending_readings_is_dated_before_they_were_logged() {
     let (mut world, _) = waiting();
-    let logged_by = now(&world) - 5000;
+    let logged_by = world.sites[1].log().tip().facts.pending.since().unwrap();
     world.run_for(60_000).unwrap();
     assert_eq!(tallies(&world)[1], (0, 10));
     wipe(&mut world, 1, true);
     after(&mut world, Action::Start { node: NEW }, 60_000);
     assert_eq!(tallies(&world)[1], (0, 0));
     let source = &world.shown.0.sources[1];
-    let first = source.lost.iter().map(|range| range.0).chain(source.reset_at).min().expect("no loss is shown");
-    assert!(first <= logged_by + 1000, "the loss is dated after the readings: {first} against {logged_by}");
+    assert!(source.reset_at.is_some_and(|at| (logged_by - 5000..logged_by).contains(&at)), "{logged_by}: {source:?}");
+}
+
+/// The disk logs while it is cut off, and another takes its place. It is damaged before it is put back. That other may be lost meanwhile too.
+#[test]
+fn a_loss_of_an_old_images_own_readings_is_dated_before_they_were_logged() {
+    for is_reset_meanwhile in [false, true] {
+        let (mut world, swap) = (hushed(Plan { true_clocks: false, ..plan() }), Action::Swap { depot: 1 });
+        play(&mut world, &[(CUT, 0), (BACKUP, 5000)]);
+        let logged_after = now(&world);
+        (0..10).for_each(|_| read(&mut world, 0, COLD, 1000));
+        let damage = Action::Damage { depot: 1, percent: 50, batches: 2 };
+        play(&mut world, &[(damage, 5000), (swap, 0), (MEND, 0), (START, 30_000)]);
+        read(&mut world, 0, COLD, 10_000);
+        is_reset_meanwhile.then(|| play(&mut world, &[(WIPE, 0), (START, 30_000)]));
+        play(&mut world, &[(swap, 0), (START, 60_000)]);
+        let source = &world.shown.0.sources[1];
+        assert_eq!(source.readings, 9);
+        assert!(source.reset_at.is_some_and(|at| (logged_after..logged_after + 8000).contains(&at)), "{source:?}");
+        at_rest(&mut world);
+    }
+}
+
+/// Gives the order as the API does, and returns the depot's answer.
+fn accept(world: &mut World) -> PendingList {
+    let (depot, action, chosen) =
+        (NEW.name(), PendingAction::Accept, Chosen { sensor: None, from: 0, to: END_OF_TIME });
+    let change = Change::SettlePending { depot: depot.clone(), action, chosen: chosen.clone() };
+    let time = world.control.time(world.now);
+    world.control.administer(world.now, Command::Admin { who: "operator".into(), time, change }, None);
+    world.run_for(100).unwrap();
+    let root = &mut world.control.roots[0];
+    let (now, sessions) = (root.clock.now(world.now), root.sessions.as_mut().unwrap());
+    sessions
+        .inquire(now, &world.control.state, 2, &Inquiry::Pending { depot, action, chosen }, Duration::ZERO)
+        .unwrap();
+    world.run_for(6000).unwrap();
+    let root = &mut world.control.roots[0];
+    let results = root.sessions.as_mut().unwrap().inquiry_results(root.clock.now(world.now), &world.control.state);
+    let [(_, InquiryResult::Pending(Some(list)))] = &results[..] else { panic!("there is no answer: {results:?}") };
+    PendingList::clone(list)
+}
+
+/// Four of the ten are covered at the old depot, and it has logged three more since it was cut off.
+#[test]
+fn accepted_readings_are_checked_against_a_hubs_copy_and_count_once_though_their_old_depot_comes_back() {
+    let mut world = hushed(Plan { true_clocks: false, ..plan() });
+    let dump = dump(&world);
+    send(&mut world, 0, &dump[..4]);
+    world.run_for(6000).unwrap();
+    after(&mut world, Action::cut(OLD, None), 1000);
+    send(&mut world, 0, &dump[4..7]);
+    move_truck(&mut world, (0, 1), 5000);
+    send(&mut world, 1, &dump);
+    world.run_for(4000).unwrap();
+    let list = accept(&mut world);
+    assert_eq!((list.settled, list.unchecked, list.pending), (10, 0, 0));
+    after(&mut world, Action::Mend { node: OLD }, 30_000);
+    assert_eq!(at_rest(&mut world), [(4, 0), (6, 0), (0, 0)]);
+}
+
+/// A limit that docs/known-issues/limits.md states.
+#[test]
+fn accepted_readings_count_unchecked_if_nobody_has_their_old_depots_log() {
+    let mut world = hushed(Plan { true_clocks: false, ..plan() });
+    world.has_own_checker = true;
+    let dump = dump(&world);
+    send(&mut world, 0, &dump[..4]);
+    world.run_for(6000).unwrap();
+    wipe(&mut world, 0, true);
+    move_truck(&mut world, (0, 1), 30_000);
+    send(&mut world, 1, &dump);
+    world.run_for(30_000).unwrap();
+    let list = accept(&mut world);
+    assert_eq!((list.settled, list.unchecked, list.pending), (10, 10, 0));
 }

@@ -48,13 +48,15 @@ impl DepotTruth {
         self.stays.iter().rposition(|stay| (stay.first_number, stay.breaks) == (first_number, breaks))
     }
 
-    /// The readings of a sensor's stay that are covered to `time`, newest first, each with its `LAG` among those. There are none unless
-    /// the newest has this number: a relabelled sensor "is out of `latest` until it has a newer reading".
+    /// The readings of a sensor's stay that are covered to `time`, newest first, each with its `LAG` among those. There are none until
+    /// one with this number has been the newest: a relabelled sensor "is out of `latest` until it has a newer reading".
     pub fn chain(&self, sensor: usize, time: Time) -> impl Iterator<Item = Fact> {
         let stay = self.stay_of(sensor, self.breaks.partition_point(|it| it.0 < time));
         let all = stay.map_or(&[][..], |stay| &self.stays[stay].by_time).iter().rev().map(|&index| &self.facts[index]);
         let mut covered = all.filter(move |fact| fact.logged.logged_at <= time).peekable();
-        let is_its = covered.peek().is_some_and(|newest| usize::from(newest.logged.reading.sensor) == sensor);
+        let number = |fact: &Fact| usize::from(fact.logged.reading.sensor);
+        let is_its = covered.peek().is_some_and(|newest| number(newest) <= sensor)
+            && covered.clone().any(|fact| number(fact) == sensor && fact.next.is_none());
         std::iter::from_fn(move || {
             let fact = covered.next().filter(|_| is_its)?;
             Some(Fact { previous: covered.peek().map(|it| it.logged.reading), ..*fact })

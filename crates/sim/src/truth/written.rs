@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, ensure};
 use foldhash::{HashMap, HashSet};
-use tiertrack_query::{Batch, Doubt, Log, Mark, Reading, Record, Time, Version};
+use tiertrack_query::{Batch, Log, Mark, Reading, Record, Time, Version};
 
 use crate::clock::{EPOCH, Instant};
 
@@ -29,11 +29,6 @@ impl Line {
             Ok(reading) | Err(Record::Late { reading, .. } | Record::Pending { reading, .. }) => Some(reading),
             Err(_) => None,
         }
-    }
-
-    /// Whether it is kept only until the depot is sure of the time, and may then be rejected. Clocks that are called true are up to a second out.
-    pub fn is_from_the_future(&self) -> bool {
-        matches!(self.record, Err(Record::Pending { reading, doubt: Doubt::Clock | Doubt::Step }) if reading.time > EPOCH + self.at + 58_000)
     }
 
     /// Whether its log time is further behind than a clock that is called true can be.

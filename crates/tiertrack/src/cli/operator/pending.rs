@@ -25,7 +25,7 @@ enum Command {
         #[command(flatten)]
         filter: Filter,
     },
-    /// Count pending readings now. Any that have counted where the depot cannot see will then count twice.
+    /// Stop waiting for absent depots and lost log. Readings are checked against every copy in reach, and count unless they have.
     Accept {
         depot: String,
         #[command(flatten)]
@@ -91,17 +91,20 @@ fn list_depots(output: &Output) -> anyhow::Result<()> {
 }
 
 fn settle(output: &Output, verb: &str, query: &str) -> anyhow::Result<()> {
-    let (client, waiting, mut settled) = (output.client.connect()?, spinner("Asking the depot"), 0);
+    let (client, waiting, mut settled, mut unchecked) = (output.client.connect()?, spinner("Asking the depot"), 0, 0);
     let list = loop {
         let reply = client.post(&format!("/api/v1/pending/{verb}?{query}"), &serde_json::json!({}))?;
         let list: PendingList = serde_json::from_value(reply)?;
-        settled += list.settled;
+        (settled, unchecked) = (settled + list.settled, unchecked + list.unchecked);
         if !list.more || list.settled == 0 {
-            break PendingList { settled, ..list };
+            break PendingList { settled, unchecked, ..list };
         }
     };
     drop(waiting);
-    output.print(serde_json::to_value(list)?, |list| format!("{settled} {verb}ed.\n{}", describe(list)))
+    let doubt = format!(" Nobody in reach has the log to check {unchecked} of them against, so those may count twice.");
+    let doubt = if unchecked > 0 { &doubt } else { "" };
+    let rest = if list.more { " The rest are still being checked. Run this again if they stay pending." } else { "" };
+    output.print(serde_json::to_value(list)?, |list| format!("{settled} {verb}ed.{doubt}{rest}\n{}", describe(list)))
 }
 
 fn describe(PendingList { pending, others, groups, readings, .. }: PendingList) -> String {

@@ -448,8 +448,7 @@ fn a_message_without_a_time_that_is_posted_to_both_depots_just_before_a_move_cou
 }
 
 #[test]
-#[should_panic(expected = "it counts twice")]
-fn known_issue_pending_accept_counts_a_reading_that_an_absent_depot_has_counted() {
+fn pending_accept_counts_no_reading_that_an_absent_depot_has_counted() {
     let mut network = start();
     let reading = json!([{"sensor": "t1", "time": now(), "value": 4}]).to_string();
     assert_eq!(deliver(&network, "d1", "/api/v1/readings", None, &reading), 200);

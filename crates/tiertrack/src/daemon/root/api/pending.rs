@@ -51,7 +51,7 @@ pub(super) async fn list(
     Ok(respond_for(&root, depot, root.inquire(inquiry, viewer.since).await?).await)
 }
 
-/// Count pending readings now, though they may have counted already.
+/// Stop waiting for absent depots and lost log, and count the pending readings that no copy in reach has.
 ///
 /// Those of a sensor that has moved away stay pending, and so do those that wait for the clock.
 #[utoipa::path(post, path = "/api/v1/pending/accept", operation_id = "accept_pending", params(Choice),

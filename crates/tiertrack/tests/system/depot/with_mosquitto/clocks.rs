@@ -17,7 +17,7 @@ fn a_depot_that_boots_in_1970_loses_nothing_that_its_broker_kept() {
 
 /// A clock that stood still while the machine was off fits the log, so a depot that is cut off cannot rule that out.
 #[test]
-fn a_reading_from_the_future_blocks_nothing_and_is_judged_once_the_root_confirms_the_time() {
+fn a_reading_from_the_future_blocks_nothing_and_stays_pending_once_the_root_confirms_the_time() {
     let mut network = Network::start();
     let mut broker = Mosquitto::start(&mut network, false);
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
@@ -31,9 +31,8 @@ fn a_reading_from_the_future_blocks_nothing_and_is_judged_once_the_root_confirms
     network.restart("d1");
     await_subscription(&network);
     network.restart("h1");
-    network.await_source("d1", "has rejected the false one", |it| {
-        it["rejecting"] == json!(["wrong_clock"]) && it["pending"] == 0
-    });
+    network
+        .await_source("d1", "keeps the other", |it| it["readings"] == 1 && it["pending"] == 1 && it["stale"] == false);
     assert_eq!(logged(&network), [format!("t1,{time},1")]);
 }
 

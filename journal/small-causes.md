@@ -1,0 +1,46 @@
+# Small causes of lost and misstated readings
+
+Each of these was a known issue of 0.5.0, or a failing plan with no known cause. This replaces what their entries in [bugs/](bugs/README.md) left open.
+
+## One holder's late answer stood for all (5012100)
+A hub kept a slow holder's list of ends, and gave it as the whole answer to the next ask. Its own disk was not asked, so a reading that only it held never counted.
+
+The first patch tried began every such search with the kept answer. That passes the plan, but asks the slow holder again, whose next late answer has the depot ask again, for ever.
+So a late answer now stands for its own holder, and only on the link that asked. A later process may have lost what that holder has taken since.
+
+## Fetched log was trimmed before it was used (5006695)
+A depot was asked about expired log, fetched it, and trimmed it again before the next ask. Holding the check until its fetch ended passed the first plan, and not the second, in which readings were *passed on*.
+So trimming now waits 72 s after any gap is filled, unless the disk is full. The hold stays, since a month of log would otherwise take one retry for each hour.
+
+## A hub with a full disk stored a piece as lost (5005573)
+It asked only its own copy and the depot, which had just been rebuilt from totals. Other hubs had the records, but a refill goes through the disk.
+
+The first fix had the hub ask the others itself. That took 5 s for each piece, and passed 23 of 24 timings: a hub may read only what it has itself sent to a watcher, and a depot may read all of its own.
+So the depot fetches a gap before it calls it gone, if hubs may still have it and its disk has room. With a retention of under a week, that can cost a restore up to a week of log on the link.
+
+## `pending accept` looked nowhere
+The order counted readings that a hub's copy of the absent depot could have answered for. Now the roots park that depot and impose its release, so the ordinary check goes to a hub. What the depot logged since is passed on when it returns.
+The answer to the order waits up to 4.5 s for those checks, and says how many readings nobody could check. To impose the release at once would have orphaned the absent depot's hub, which is often the asking depot's too.
+
+## No clock rejects a pending reading (845848, 6100037)
+If the roots' and a depot's clocks stepped back together, true readings that had been acknowledged as pending were rejected. They now stay pending until their time comes, or an operator discards them.
+The cost: a fast gateway's readings that were kept while its depot was in doubt now count late and misdated, unless they are discarded. The alarm `pending` stands meanwhile. The simulator's excuse for such readings is gone.
+
+## `reset_at` goes back to the first reading that may be gone
+For pending readings, the roots keep the log time at which their number left zero, and date a break's reset there. For an old image's own readings, the depot logs a second `Reset` with the same `noticed_at`.
+A field in the cursor was the first idea, and cursors cannot gain one. So `reset_at` can now move back. The judge demands a reset before each such reading, and used to take any later loss.
+
+## A relabelled sensor stays in `latest`
+Once its present number has had a newest reading, the stay's newest counts for it, whichever labels that was logged under. The earlier objection was that this shows one owner's value to the next. But that value is dated after a reading of the next owner's.
+A depot in just that state has other values at its cursor than 0.5.0 had. That lasts until its old cohort has been left, in the first seconds after the upgrade.
+
+## Others
+
+| Bug | Cause | Fix |
+|---|---|---|
+| A discarded reading counted after a crash | The order was not saved with the config that let it count | It is in the note |
+| Log time was 0.6 s ahead (837467) | A loss was logged at the end of a lease, and the next start set its clock there | A start waits out a log that ends within a lease of its clock |
+| 5014313 | The judge. A full disk ends a rule at a report, and it took the word of one that had been lost | It passes over reports that the covering one did not follow |
+| 5003793 | The judge. A note holds a former profile until a full disk can log it, so one log had a record more | Values are still compared then, and marks are not |
+
+More room in reserve for what a depot has heard was planned for the last two. The real log already has it, and a disk that has lost even that is better off ending the rule.
