@@ -11,7 +11,7 @@ A parcel that was cut to size also skipped what it had dropped until the next ro
 
 **Cost.** Such a parcel has up to 2,048 readings, and not 4,096.
 
-**[What is left](../../docs/known-issues/wrong/readings-that-are-passed-on-can-invent-an-excursion.md).** Readings that are *passed on* still go oldest first, since their sender cannot know what the new depot has. That lists a false excursion too, as
-`known_issue_a_memory_that_is_passed_on_in_parcels_lists_a_lone_warm_reading` shows with 5,000 readings. No fix has been tried.
+**What was left.** Readings that are *passed on* still went oldest first, since their sender cannot know what the new depot has. That listed a false excursion too, with 5,000 readings.
+Since 0.6.0 they go newest first, and [late readings withdraw](../true-runs.md) any false run that is listed all the same.
 
 **Test.** `a_moved_loggers_one_batch_lists_no_lone_warm_reading`.

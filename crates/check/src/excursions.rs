@@ -1,4 +1,4 @@
-//! Promise 7: every excursion is listed exactly once, under an id that never changes, as soon as it is covered.
+//! Promise 7: every excursion is listed exactly once, under an id that never changes, as soon as it is covered. All else is withdrawn.
 //!
 //! SQLite says which readings satisfy a rule, and the runs are then read off each sensor's whole history. A list takes
 //! several requests, so coverage is read before and after it: what the first had reached must be in the list, and what
@@ -8,7 +8,6 @@ mod explanations;
 mod runs;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -67,12 +66,8 @@ pub struct Listed {
     pub acknowledgements: Vec<Acknowledged>,
     #[serde(default)]
     pub explained: bool,
-}
-
-impl Listed {
-    fn overlaps(&self, span: &RangeInclusive<Ms>) -> bool {
-        self.start <= *span.end() && self.end.is_none_or(|end| *span.start() < end + Ms::from(self.cut))
-    }
+    #[serde(default)]
+    pub withdrawn: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -151,10 +146,7 @@ impl Excursions {
             {
                 found.add(Kind::Excursion, at, || format!("{listed:?} has a note twice, or does not show the last"));
             }
-            if before
-                .as_ref()
-                .is_some_and(|it| (&it.rule, &it.sensor) != (&listed.rule, &listed.sensor) || it.start < listed.start)
-            {
+            if before.as_ref().is_some_and(|it| (&it.rule, &it.sensor) != (&listed.rule, &listed.sensor)) {
                 found.add(Kind::Excursion, at, || format!("{before:?} has become {listed:?}"));
             }
             listing.changed.extend((before.as_ref() != Some(&listed)).then(|| listed.clone()));
@@ -221,13 +213,17 @@ impl Excursions {
                         }
                     }
                 }
-                for listed in shown.values() {
-                    let run = runs.get(&(&*listed.rule, &*listed.sensor)).and_then(|it| it.exact.get(&listed.start));
-                    let confirmed_at = run.map(|run| run.confirmed_at);
+                for listed in shown.values().filter(|it| !it.withdrawn) {
+                    let run = runs.get(&(&*listed.rule, &*listed.sensor)).and_then(|it| it.last_from(listed.start));
+                    let amended_at = run.and_then(runs::Run::amended_at);
+                    let confirmed_at = run.filter(|_| amended_at.is_none()).map(|run| run.confirmed_at);
+                    // The page of a run that late readings list may wait for its `for`.
+                    let wait = self.rules.iter().find(|it| it.name == listed.rule).map_or(0, |it| it.held_for);
+                    let is_due = confirmed_at.or(amended_at.map(|at| at + wait)) <= before;
                     // The time to an alert counts on the same terms as lag does.
                     let counts = |from, at| faults.has_path(depot, from, at) && clear_of(&wrong_clocks, from, at);
                     match (self.alerts.as_ref().map(|alerts| alerts.get(&listed.id)), confirmed_at) {
-                        (Some(None), _) if confirmed_at <= before && !listed.explained => {
+                        (Some(None), _) if is_due && !listed.explained => {
                             found.add(Kind::Alarm, listed.start, || format!("no alert came for {listed:?}"));
                         }
                         (Some(Some(&at)), Some(confirmed_at))
@@ -246,38 +242,40 @@ impl Excursions {
 
 /// What is wrong with one depot's part of one list.
 fn flaws(list: &[&Listed], runs: &BTreeMap<(&str, &str), Runs>, covered: Covered, history: &History) -> Vec<String> {
-    let ((before, after), mut flaws, mut by_key) = (covered, Vec::new(), BTreeMap::<_, Vec<&Listed>>::new());
+    let mut by_key = BTreeMap::from_iter(runs.keys().map(|&key| (key, Vec::new())));
+    let mut flaws = Vec::new();
     for &listed in list {
         let key = (listed.rule.as_str(), listed.sensor.as_str());
-        by_key.entry(key).or_default().push(listed);
-        let own = runs.get(&key);
-        match own.and_then(|it| it.exact.get(&listed.start)).filter(|run| Some(run.confirmed_at) <= after) {
-            Some(run) if run.fits(listed, covered, history) => {}
-            Some(run) => flaws.push(format!("{listed:?} should be {:?}", run.summary())),
-            None if own.is_some_and(|it| it.allow(listed, covered)) => {}
-            None => flaws.push(format!("{listed:?} is no excursion of the readings")),
+        let has_happened = runs.get(&key).is_some_and(|it| it.have_begun_at(listed.start, covered.1));
+        if !has_happened || listed.withdrawn && (listed.end, listed.cut) != (Some(listed.start), false) {
+            flaws.push(format!("{listed:?} is no excursion of the readings"));
+        } else if !listed.withdrawn {
+            by_key.entry(key).or_default().push(listed);
         }
     }
-    for (key, own) in &mut by_key {
-        own.sort_by_key(|it| it.start);
-        let is_twin =
-            |[a, b]: &&[&Listed; 2]| a.start == b.start || !a.cut && !b.cut && a.overlaps(&(b.start..=b.start));
-        flaws.extend(own.array_windows().find(is_twin).map(|twins| format!("{key:?} has two ids: {twins:?}")));
-    }
-    for (key, Runs { exact, loose, .. }) in runs {
-        let own = by_key.get(key).map_or(&[][..], Vec::as_slice);
-        let is_missing = |&(&start, run): &(&Ms, &runs::Run)| {
-            Some(run.confirmed_at) <= before && !run.is_optional && own.iter().all(|it| it.start != start)
-        };
-        flaws.extend(exact.iter().find(is_missing).map(|(start, _)| format!("{key:?} from {start} is not listed")));
-        for (span, _, due) in loose.iter().filter(|it| it.2.is_some() && it.2 <= before) {
-            let over = Vec::from_iter(own.iter().filter(|it| it.overlaps(span)));
-            if over.is_empty() || over.iter().filter(|it| !it.cut).count() > 1 {
-                flaws.push(format!("{key:?} over {span:?}, due at {due:?}, is listed as {over:?}"));
-            }
-        }
+    for (key, own) in by_key {
+        let verdicts = runs[&key].during(covered).map(|(runs, covered)| flaw(&own, runs, covered, history));
+        flaws.extend(verdicts.collect::<Option<Vec<_>>>().and_then(|mut all| Some(format!("{key:?}: {}", all.pop()?))));
     }
     flaws
+}
+
+/// The first difference between one sensor's excursions under one rule, and its runs.
+fn flaw(list: &[&Listed], runs: &BTreeMap<Ms, runs::Run>, covered: Covered, history: &History) -> Option<String> {
+    let ((before, after), mut starts) = (covered, HashSet::new());
+    for listed in list {
+        match runs.get(&listed.start).filter(|run| Some(run.possible_at) <= after) {
+            _ if !starts.insert(listed.start) => return Some(format!("{listed:?} has another id too")),
+            Some(run) if run.fits(listed, covered, history) => {}
+            Some(run) => return Some(format!("{listed:?} should be {:?}", run.summary())),
+            None => return Some(format!("{listed:?} should be withdrawn")),
+        }
+    }
+    let is_due = |run: &runs::Run| {
+        Some(run.confirmed_at) <= before && !run.is_optional && run.disproved_at.is_none_or(|at| Some(at) > after)
+    };
+    let missing = runs.iter().find(|(start, run)| is_due(run) && !starts.contains(start));
+    missing.map(|(start, _)| format!("the run from {start} is not listed"))
 }
 
 #[derive(Default)]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tiertrack_query::{
     Allowance, Evaluator, ExcursionEvent, Facts, Log, LookBack, MeasureNo, Millis, OpenCache, Preview, Stage, Step,
-    Time, Version, as_repeatable, explain,
+    Time, Version, as_repeatable, explain, restated_afresh,
 };
 
 use super::archive::Archiver;
@@ -350,7 +350,10 @@ impl Session {
             }
         }
         if old.looking_back.is_some() {
-            found = as_repeatable(found, |event| (event.rule, self.evaluator.owner_of(layout, event)));
+            let owner = |event: &ExcursionEvent| self.evaluator.owner_of(layout, event);
+            found = as_repeatable(found, |event| (event.rule, owner(event)));
+            let restated = restated_afresh(log, (layout, &self.numbering.relabels), &mut found, owner)?;
+            found.extend(recall(restated, true));
         }
         let at_root =
             |event: ExcursionEvent| Some(ExcursionEvent { sensor: self.numbering.at_root(event.sensor)?, ..event });

@@ -43,7 +43,7 @@ pub fn late_entries<'a>(
 pub fn late_excursions(report: &DepotReport, (since, by): (Time, Duration)) -> usize {
     let is_late = |event: &&ExcursionEvent| match event.stage {
         Stage::Ended(end) | Stage::Cut(end) => end < since - by,
-        Stage::Found { end, .. } => end.time().is_some_and(|end| end < since - by),
+        Stage::Found { end, .. } | Stage::Run { end, .. } => end.time().is_some_and(|end| end < since - by),
         Stage::Explained { to, .. } | Stage::ExplainedAtMost { to, .. } => to < since - by,
         _ => false,
     };

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use tiertrack_query::{DepotId, Millis, RuleId, RuleTerms, Time, Version};
-use tiertrack_root::{Excursion, State};
+use tiertrack_root::State;
 
 use self::disorder::{Heirs, Listing, Shown};
 pub use self::rule::Rule;
@@ -276,9 +276,7 @@ impl Excursions {
             let mut listed = vec![Listing::new(); self.rulings.len()];
             for (id, excursion) in record.newest_first(None, false).filter(|(id, _)| id.depot as usize == depot) {
                 let of_rule = listed.get_mut(id.rule as usize).context("an excursion is of no rule")?;
-                let &Excursion { end, is_cut, extremes, .. } = excursion;
-                of_rule
-                    .insert((id.sensor.into(), id.start), Shown { start: excursion.start(id), end, is_cut, extremes });
+                of_rule.insert((id.sensor.into(), id.start), excursion.extent(id));
                 ensure!(record.rule(id.rule).name == self.rulings[id.rule as usize].name, "a rule is misnamed: {id:?}");
             }
             let twins =

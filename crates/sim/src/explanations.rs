@@ -113,7 +113,7 @@ impl World {
             return Ok(());
         };
         let (record, mut known) = (state.excursions(), BTreeMap::new());
-        for (id, it) in record.newest_first(None, false) {
+        for (id, it) in record.newest_first(None, false).filter(|it| !it.1.is_withdrawn()) {
             let (entry, truth) =
                 (&self.oracle.roster.depots[id.depot as usize], &self.oracle.truths[id.depot as usize]);
             let (start, until) = (it.start(id), it.explained_until);

@@ -152,8 +152,9 @@ impl World {
         ensure!(ours == theirs, "a depot and the roots differ on what is open: {ours:?}, not {theirs:?}");
 
         // An open excursion's extremes reach the roots only now and then.
-        let shown =
-            |it: Extent, is_explained| (it.start, it.end.map(|end| (end, it.is_cut, it.extremes)), is_explained);
+        let shown = |it: Extent, is_explained| {
+            (it.start, it.end.map(|end| (end, it.is_cut, it.extremes)), is_explained, it.withdrawn)
+        };
         let ours = BTreeMap::from_iter(listing.excursions().map(|it| (&it.id, shown(it.extent, it.is_explained))));
         let theirs = at_root.iter().map(|(text, (id, it))| (text, shown(it.extent(*id), it.is_explained)));
         let theirs = BTreeMap::from_iter(theirs);

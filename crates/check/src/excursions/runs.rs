@@ -1,7 +1,7 @@
-//! The runs in a depot's history: those that must be listed just as they are, and those that late readings leave less sure.
+//! The runs in a depot's history: in each form that late readings have given them.
 
-use std::collections::{BTreeMap, HashMap};
-use std::ops::{Range, RangeInclusive};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 
 use anyhow::Result;
 use rusqlite::{Connection, Statement};
@@ -30,6 +30,10 @@ pub struct Point {
 pub struct Run {
     points: Vec<Point>,
     pub confirmed_at: Ms,
+    /// It may be listed from then. With late readings, it is not worked out just when a value has stood.
+    pub possible_at: Ms,
+    /// When the reading that ended it was logged, if that showed it to be too short.
+    pub disproved_at: Option<Ms>,
     /// The first reading that fails.
     end: Option<Point>,
     /// The step that cuts it.
@@ -38,19 +42,9 @@ pub struct Run {
     pub is_optional: bool,
 }
 
-/// What one rule makes of one sensor's stay.
+/// What one rule makes of one sensor's stay. From each log time at which a late reading has changed them, its runs by their starts.
 #[derive(Default)]
-pub struct Runs {
-    /// By start, those that no late reading has touched.
-    pub exact: BTreeMap<Ms, Run>,
-    /// Every other, in each form that it had, from its first reading to its last. With it are the log time from which it may be
-    /// listed, and the one from which it must be, if there is one.
-    pub loose: Vec<(RangeInclusive<Ms>, Ms, Option<Ms>)>,
-    /// The log time and own time of each reading in order that fails, both as it came and in the end.
-    failed_at: Vec<(Ms, Ms)>,
-    /// The stay's readings, if there are such runs.
-    points: Vec<Point>,
-}
+pub struct Runs(Vec<(Ms, BTreeMap<Ms, Run>)>);
 
 impl Run {
     fn confirmed(points: &[Point], end: Option<Point>, held_for: Ms, fleet: &Fleet) -> Option<Run> {
@@ -61,20 +55,26 @@ impl Run {
         let due = |point: &Point| uploads_every.map_or(deadline, |wait| deadline.max(point.logged_at) + wait);
         let followed_at = points[1..].iter().chain(&end).map(|next| next.logged_at).chain([Ms::MAX]);
         let stood_at = points.iter().map(due).zip(followed_at).find(|(due, next)| due < next).map(|it| it.0);
-        let confirmed_at = by_reading.into_iter().chain(stood_at.filter(|_| has_period)).min()?;
-        Some(Run { points: points.to_vec(), confirmed_at, end, cut_in: Step::MAX, is_optional: false })
+        let is_late = points.iter().any(|it| it.is_late);
+        let confirmed_at = by_reading.into_iter().chain(stood_at.filter(|_| has_period && !is_late)).min();
+        let earliest = points.iter().map(|it| it.logged_at + held_for).min().filter(|_| has_period && is_late);
+        let possible_at = confirmed_at.into_iter().chain(earliest).min()?;
+        let disproved_at = end.filter(|end| end.time - first.time < held_for).map(|end| end.logged_at);
+        let (points, confirmed_at) = (points.to_vec(), confirmed_at.unwrap_or(Ms::MAX));
+        Some(Run { points, confirmed_at, possible_at, disproved_at, end, cut_in: Step::MAX, is_optional: false })
     }
 
     /// `None` if it had certainly been cut by the time that would confirm it.
     fn until_cut(self, cut_in: Step, history: &History) -> Option<Run> {
-        let (least, greatest) = history.steps_at(Some(self.confirmed_at));
-        let is_by_reading = self.points.iter().chain(&self.end).any(|it| it.logged_at >= self.confirmed_at);
+        let (least, greatest) = history.steps_at(Some(self.possible_at));
+        let is_by_reading = self.points.iter().chain(&self.end).any(|it| it.logged_at >= self.possible_at);
         let is_optional = !is_by_reading && cut_in != Step::MAX && greatest >= cut_in;
         (is_by_reading || least < cut_in).then_some(Run { cut_in, is_optional, ..self })
     }
 
-    fn span(&self) -> RangeInclusive<Ms> {
-        self.points[0].time..=self.points[self.points.len() - 1].time
+    /// When its last late reading was logged.
+    pub fn amended_at(&self) -> Option<Ms> {
+        self.points.iter().chain(&self.end).filter(|it| it.is_late).map(|it| it.logged_at).max()
     }
 
     fn extremes(&self) -> (f64, f64) {
@@ -95,6 +95,7 @@ impl Run {
             (Some(end), false) => {
                 let (min, max) = self.extremes();
                 self.end.is_some_and(|it| it.time == end && Some(it.logged_at) <= after)
+                    && self.disproved_at.is_none()
                     && is_same(listed.min, min)
                     && is_same(listed.max, max)
             }
@@ -105,19 +106,22 @@ impl Run {
 }
 
 impl Runs {
-    /// Whether an excursion overlaps a loose run, begins and ends at readings, and has extremes that were read meanwhile.
-    pub fn allow(&self, listed: &Listed, (before, after): Covered) -> bool {
-        let has_ended =
-            self.failed_at.iter().any(|&(logged_at, time)| Some(logged_at) <= before && time > listed.start);
-        let passes_a_failure = |end: Ms| self.failed_at.iter().any(|it| listed.start < it.1 && it.1 < end);
-        let covered = || self.points.iter().filter(|it| Some(it.logged_at) <= after);
-        let is_read = |time: Ms| covered().any(|it| it.time == time);
-        let has_had = |value| covered().any(|it| listed.overlaps(&(it.time..=it.time)) && is_same(it.value, value));
-        self.loose.iter().any(|(span, from, _)| Some(*from) <= after && listed.overlaps(span))
-            && is_read(listed.start)
-            && (listed.cut || listed.end.map_or(!has_ended, |end| is_read(end) && !passes_a_failure(end)))
-            && has_had(listed.min)
-            && has_had(listed.max)
+    /// Each form that they had while a depot was so covered, with the part of that time in which they had it.
+    pub fn during(&self, (before, after): Covered) -> impl Iterator<Item = (&BTreeMap<Ms, Run>, Covered)> {
+        let ends = self.0.iter().skip(1).map(|next| next.0 - 1).chain([Ms::MAX]);
+        let all = self.0.iter().zip(ends).map(move |((from, runs), to)| {
+            (runs, (before.max(Some(*from).filter(|&from| from != Ms::MIN)), after.min(Some(to))))
+        });
+        all.filter(|(_, (from, to))| from <= to)
+    }
+
+    /// Whether an excursion may have had this start by a log time.
+    pub fn have_begun_at(&self, start: Ms, by: Option<Ms>) -> bool {
+        self.during((None, by)).any(|(runs, _)| runs.get(&start).is_some_and(|run| Some(run.possible_at) <= by))
+    }
+
+    pub fn last_from(&self, start: Ms) -> Option<&Run> {
+        self.0.last()?.1.get(&start)
     }
 }
 
@@ -181,54 +185,17 @@ impl<'a> Finder<'a> {
         Ok(runs)
     }
 
-    /// The first log time by which all of a run's readings had come, and satisfied the rule. The first of them may do that only once a
-    /// late reading, which is not in the run, has become its `previous`.
-    fn true_at(&mut self, run: &Run, points: &[Point]) -> Result<Option<Ms>> {
-        let (first, mut moment) = (run.points[0], run.points.iter().map(|it| it.logged_at).max());
-        let earlier = &points[..points.partition_point(|it| it.time < first.time)];
-        while let Some(at) = moment {
-            let pair =
-                Vec::from_iter(earlier.iter().copied().rfind(|it| it.logged_at <= at).into_iter().chain([first]));
-            if self.holds(&pair)?.last() == Some(&true) {
-                break;
-            }
-            moment = earlier.iter().map(|it| it.logged_at).filter(|&next| next > at).min();
-        }
-        Ok(moment)
-    }
-
-    /// Late readings split and remove nothing. So a run of the readings that came in order may be listed, and so may any run that
-    /// was true just before or just after a late reading. One that is long enough by its readings alone must be.
     fn of_stay(&mut self, points: &[Point]) -> Result<Runs> {
-        let those = |test: &dyn Fn(&Point) -> bool| Vec::from_iter(points.iter().copied().filter(test));
-        let in_order = self.runs(&those(&|it| !it.is_late))?;
-        let mut exact = BTreeMap::from_iter(in_order.into_iter().map(|run| (run.points[0].time, run)));
-        let late = those(&|it| it.is_late);
-        if late.is_empty() {
-            return Ok(Runs { exact, ..Runs::default() });
-        }
-        let mut moments = Vec::from_iter(late.iter().flat_map(|it| [it.logged_at - 1, it.logged_at]).chain([Ms::MAX]));
-        moments.sort_unstable();
-        moments.dedup();
-        let last = self.runs(points)?;
-        let touched = exact.extract_if(.., |_, run| !last.contains(run));
-        let mut loose = Vec::from_iter(touched.map(|(_, run)| (run.span(), run.confirmed_at, None)));
-        for moment in moments {
-            for run in self.runs(&those(&|it| it.logged_at <= moment))? {
-                let span = run.span();
-                let due =
-                    if span.end() - span.start() >= self.rule.held_for { self.true_at(&run, points)? } else { None };
-                let entry = (span, run.confirmed_at, due);
-                loose.extend((!exact.contains_key(entry.0.start()) && !loose.contains(&entry)).then_some(entry));
+        let mut forms = Vec::<(Ms, BTreeMap<Ms, Run>)>::new();
+        let moments = points.iter().filter(|it| it.is_late).map(|it| it.logged_at);
+        for moment in BTreeSet::from_iter(moments.chain([Ms::MIN])) {
+            let so_far = Vec::from_iter(points.iter().copied().filter(|it| !it.is_late || it.logged_at <= moment));
+            let runs = BTreeMap::from_iter(self.runs(&so_far)?.into_iter().map(|run| (run.points[0].time, run)));
+            if forms.last().is_none_or(|last| last.1 != runs) {
+                forms.push((moment, runs));
             }
         }
-        if loose.is_empty() {
-            return Ok(Runs { exact, ..Runs::default() });
-        }
-        let in_the_end = points.iter().zip(self.holds(points)?).filter(|(it, _)| !it.is_late);
-        let both = in_the_end.zip(self.holds(&those(&|it| !it.is_late))?);
-        let failed_at = both.filter(|((_, now), then)| !now && !then).map(|((it, _), _)| (it.logged_at, it.time));
-        Ok(Runs { exact, loose, failed_at: failed_at.collect(), points: points.to_vec() })
+        Ok(Runs(forms))
     }
 }
 
@@ -257,7 +224,7 @@ pub fn find<'a>(
         let mut finder = Finder::new(&db, fleet, history, rule)?;
         for (&name, points) in &stays {
             let runs = finder.of_stay(points)?;
-            found.extend((!runs.exact.is_empty() || !runs.loose.is_empty()).then_some(((&*rule.name, name), runs)));
+            found.extend(runs.0.iter().any(|it| !it.1.is_empty()).then_some(((&*rule.name, name), runs)));
         }
     }
     Ok(found)

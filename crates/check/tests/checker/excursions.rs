@@ -48,6 +48,7 @@ fn list(run: &Run, second: Ms) -> Vec<Listed> {
                 acknowledged,
                 acknowledgements,
                 explained: false,
+                withdrawn: false,
             };
             let (listed, last) = open.get_or_insert((first, start));
             (listed.min, listed.max, *last) = (listed.min.min(value), listed.max.max(value), start);

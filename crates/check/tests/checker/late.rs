@@ -56,6 +56,25 @@ fn a_run_that_late_readings_complete_is_listed_once_and_not_before_they_come() {
     assert_eq!(found_with(in_two), [Excursion]);
 }
 
+/// All but 71 s are warm. That comes late, when the readings on each side of it have been listed as one run.
+#[test]
+fn a_run_that_a_late_reading_splits_must_be_corrected() {
+    let mut sent = WARM.sent.clone();
+    let readings = sent[1].batches.iter_mut().flat_map(|batch| &mut batch.taken);
+    readings.filter(|it| it.sensor == T2 && it.time == at(71)).for_each(|it| it.value = 3.0);
+    let honest = Run::of(sent);
+    let found_with = |list: Vec<Listed>| {
+        let mut excursions = under("value > 15");
+        observe(&mut excursions, 150, list);
+        found(|run| *run = Run { excursions, ..honest.clone() })
+    };
+    let withdrawn = |second| Listed { id: "b".into(), withdrawn: true, end: Some(at(second)), ..listed_from(second) };
+    assert_eq!(found_with(vec![listed_from(72), withdrawn(67)]), []);
+    assert_eq!(found_with(vec![listed_from(67)]), [Excursion]);
+    assert_eq!(found_with(vec![withdrawn(67)]), [Excursion]);
+    assert_eq!(found_with(vec![listed_from(72), withdrawn(60)]), [Excursion]);
+}
+
 /// The run is from 72 s to 77 s. Its first reading comes at 85 s, and the one before that at 86 s.
 #[test]
 fn a_run_is_due_just_when_a_late_previous_makes_its_first_reading_hold() {

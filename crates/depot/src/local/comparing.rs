@@ -82,7 +82,10 @@ impl Comparing {
     pub fn note_event(&mut self, stay: SensorNo, event: ExcursionEvent) {
         let is_doubtful = match event.stage {
             Stage::Confirmed(start) => start <= self.doubted_at + READING_AHEAD,
-            stage => matches!(stage, Stage::Found { .. } | Stage::Explained { .. } | Stage::ExplainedAtMost { .. }),
+            stage => matches!(
+                stage,
+                Stage::Found { .. } | Stage::Restated { .. } | Stage::Explained { .. } | Stage::ExplainedAtMost { .. }
+            ),
         };
         self.doubted.extend(is_doubtful.then_some(stay));
     }

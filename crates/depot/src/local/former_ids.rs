@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tiertrack_query::{ExcursionEvent, RunEnd, Stage, Time};
+use tiertrack_query::{ExcursionEvent, RunEnd, RunProof, Stage, Time};
 
 use super::record::Record;
 use crate::numbering::Numbering;
@@ -35,10 +35,15 @@ impl FormerIds {
             let stage = match event.stage {
                 Stage::Confirmed(start) => Stage::Confirmed(former(start, RunEnd::Open)?),
                 Stage::Found { start, end } => Stage::Found { start: former(start, end)?, end },
+                Stage::Run { start, end, proof: RunProof::Sure | RunProof::Thin } => {
+                    Stage::Found { start: former(start, end).filter(|&former| former > start)?, end }
+                }
                 _ => return None,
             };
             Some(ExcursionEvent { stage, ..event })
         };
-        events.into_iter().flat_map(|event| as_before(event).into_iter().chain([event])).collect()
+        // Nothing may come between a restatement and its runs.
+        let groups = events.chunk_by(|_, next| matches!(next.stage, Stage::Run { .. }));
+        groups.flat_map(|group| group.iter().copied().filter_map(as_before).chain(group.iter().copied())).collect()
     }
 }

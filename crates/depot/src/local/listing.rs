@@ -104,6 +104,12 @@ impl Listing {
         Run { listed_under: it.sensor, last_told, extent: it.extent }.part(&terms, |no| self.shows(no))
     }
 
+    /// The excursion that a withdrawn one has become a part of.
+    pub fn joined_to(&self, it: &LocalExcursion) -> Option<&LocalExcursion> {
+        let (rule, anchor) = it.extent.withdrawn?.joined_to?;
+        self.numbering.relabels.stay(&it.sensor).iter().find_map(|&no| self.record.get((no, rule, anchor)))
+    }
+
     /// Those that were made here, oldest first.
     pub fn notes_on(&self, id: &str) -> impl Iterator<Item = &Acknowledgement> {
         self.notes.get(id).into_iter().flatten().map(|kept| &kept.note.acknowledgement)

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Now;
 use tiertrack_protocol::notes::{Acknowledgement, DepotNote, GivenNote, Sight};
 use tiertrack_protocol::time::Duration;
-use tiertrack_query::{Floor, Follower, Log, Millis, RuleId, Time, Tip, is_gone};
+use tiertrack_query::{Floor, Follower, Log, Millis, News, Restatement, RuleId, Time, Tip, is_gone};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::comparing::Comparing;
@@ -39,7 +39,7 @@ const SLICE: u64 = 100_000;
 /// It is saved after this much log time, or this many readings, so that a restart is up to date in a few slices.
 const SAVE_AFTER: (Millis, u64) = (3_600_000, 3 * SLICE);
 /// A list of another format is made afresh. Raise this whenever [`Progress`] changes.
-const FORMAT: u8 = 5;
+const FORMAT: u8 = 6;
 const LIST_FILE: &str = "excursions";
 
 /// Small files beside the log.
@@ -211,12 +211,18 @@ impl LocalExcursions {
         let tip = log.tip_at(time)?;
         let digest = readings_digest(&tip);
         let has_more = time < to || follower.has_newcomers();
-        for event in events {
+        for news in News::of(events) {
+            let (News::Event(event) | News::Restatement(Restatement { heading: event, .. })) = news;
             if depot.numbering.is_belated(&depot.log.tip().facts, &event) {
                 self.comparing.await_event(depot.numbering.relabels.stay(&event.sensor)[0], event.at);
             }
             let is_of_new_rule = !progress.rules.contains(&event.rule);
-            if Arc::make_mut(&mut progress.record).take((&self.name, depot), event, is_of_new_rule) {
+            let record = Arc::make_mut(&mut progress.record);
+            let is_news = match &news {
+                News::Event(_) => record.take((&self.name, depot), event, is_of_new_rule),
+                News::Restatement(told) => record.restate((&self.name, depot), told, is_of_new_rule),
+            };
+            if is_news {
                 self.comparing.note_event(depot.numbering.relabels.stay(&event.sensor)[0], event);
             }
         }

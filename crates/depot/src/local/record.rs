@@ -3,6 +3,7 @@
 mod adopting;
 mod ahead;
 mod edited;
+mod restating;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,8 +14,8 @@ use tiertrack_protocol::notes::Sight;
 use tiertrack_protocol::share::Reach;
 use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_query::{
-    ExcursionEvent, Extent, Extremes, Limit, Log, RuleCaption, RuleId, RunEnd, Sensor, SensorNo, Stage, Time, Tip,
-    lasted_to, sensor_in_ids,
+    ExcursionEvent, Extent, Extremes, Limit, Log, Restatement, RuleCaption, RuleId, RunEnd, Sensor, SensorNo, Stage,
+    Time, Tip, lasted_to, sensor_in_ids,
 };
 
 pub(super) use self::adopting::RootsList;
@@ -70,7 +71,8 @@ impl LocalExcursion {
 
     /// The log time that the roots must cover before they can page for it as it is now.
     pub(super) fn pages_from(&self) -> Option<Time> {
-        (!self.is_explained).then(|| self.renewed_at.max(self.extent.explained_until).max(Some(self.listed_at)))?
+        (!self.is_explained && self.extent.withdrawn.is_none())
+            .then(|| self.renewed_at.max(self.extent.explained_until).max(Some(self.listed_at)))?
     }
 
     /// For an event at this log time.
@@ -78,8 +80,8 @@ impl LocalExcursion {
         let old = self.entry(None).essence();
         // News of a spell is dated by when it is read, which after a restart may be later than a note.
         let has_lost_explanation =
-            extent.start < self.extent.start && self.extent.is_explained(at) && !extent.is_explained(at);
-        if !self.is_interrupted && (has_lost_explanation || self.extent.end.is_some() && extent.end.is_none()) {
+            extent.start != self.extent.start && self.extent.is_explained(at) && !extent.is_explained(at);
+        if !self.is_interrupted && (has_lost_explanation || extent.has_come_back_from(self.extent)) {
             self.renewed_at = self.renewed_at.max(Some(at));
         }
         self.extent = extent;
@@ -123,11 +125,27 @@ impl<L: Log> Depot<L> {
         let last = run_numbers(&self.numbering, rule, &sensor).last().copied().unwrap_or(sensor);
         [terms.and_then(|terms| self.log.tip().facts.heard_at(terms.ended?)), self.retired_at(last)]
     }
+
+    /// Whether an event's rule or its sensor had ended by then.
+    fn is_past_its_end(&self, &ExcursionEvent { rule, sensor, at, stage, .. }: &ExcursionEvent) -> bool {
+        let [rule_end, retirement] = self.ends_of(rule, sensor).map(|end| end.is_some_and(|end| end < at));
+        // A period can confirm a run with no new reading, and so even after its sensor has been retired.
+        let has_read = || {
+            let (tip, stay) = (self.log.tip(), self.numbering.relabels.stay(&sensor));
+            let last = |no: &SensorNo| tip.last_of(*no).map(|it| it.logged_at).max(tip.facts.late.get(no).copied());
+            stay.iter().any(|no| last(no) >= Some(at)) && !matches!(stage, Stage::Cut(_))
+        };
+        rule_end || retirement && !has_read()
+    }
 }
 
 impl Record {
     pub fn all(&self) -> impl Iterator<Item = &LocalExcursion> {
         self.0.values().filter(|it| !it.may_repeat)
+    }
+
+    pub fn get(&self, key: Key) -> Option<&LocalExcursion> {
+        self.0.get(&key)
     }
 
     pub fn open(&self) -> impl Iterator<Item = Key> {
@@ -140,7 +158,10 @@ impl Record {
         self.0.values_mut().for_each(|it| it.reshaped_at = it.reshaped_at.min(time));
         for it in self.0.values_mut().filter(|it| it.extent.end.is_none() || it.changed_at > time) {
             let end = if it.listed_at <= time { time } else { it.extent.end.unwrap_or(it.changed_at) };
-            (it.extent.end, it.extent.is_cut, it.is_interrupted) = (Some(end.max(it.extent.start)), true, true);
+            if it.extent.withdrawn.is_none() {
+                (it.extent.end, it.extent.is_cut) = (Some(end.max(it.extent.start)), true);
+            }
+            it.is_interrupted = true;
         }
     }
 
@@ -148,7 +169,11 @@ impl Record {
     fn overlapping<L: Log>(&self, depot: &Depot<L>, (sensor, rule, from): Key, limit: Time) -> Vec<Key> {
         let broke_at = depot.log.tip().facts.broke.map(|it| it.logged_at);
         let goes_on = |(_, it): &(&Key, &LocalExcursion)| {
-            it.extent.is_cut || it.is_interrupted || it.broke_at != broke_at || it.extent.overlaps(from, limit)
+            it.extent.is_cut
+                || it.extent.withdrawn.is_some()
+                || it.is_interrupted
+                || it.broke_at != broke_at
+                || it.extent.overlaps(from, limit)
         };
         let of_number = |&no: &SensorNo| {
             let earlier = self.0.range((no, rule, Time::MIN)..(no, rule, from)).rev().take_while(goes_on);
@@ -180,13 +205,6 @@ impl Record {
         is_of_new_rule: bool,
     ) -> bool {
         let ExcursionEvent { rule, sensor, at, stage, extremes } = event;
-        let [rule_end, retirement] = depot.ends_of(rule, sensor).map(|end| end.is_some_and(|end| end < at));
-        // A period can confirm a run with no new reading, and so even after its sensor has been retired.
-        let has_read = || {
-            let (tip, stay) = (depot.log.tip(), depot.numbering.relabels.stay(&sensor));
-            let last = |no: &SensorNo| tip.last_of(*no).map(|it| it.logged_at).max(tip.facts.late.get(no).copied());
-            stay.iter().any(|no| last(no) >= Some(at)) && !matches!(stage, Stage::Cut(_))
-        };
         let (start, end) = match stage {
             Stage::Explained { from, to, .. } | Stage::ExplainedAtMost { from, to, .. } => {
                 let mut units = depot.numbering.layout.site.unless.iter();
@@ -210,10 +228,10 @@ impl Record {
                     self.0.entry(key).and_modify(|it| it.reshape(at, extent));
                 }
                 // The roots hear of that only if it is in the report that ends the run.
-                return has_changed && (rule_end || retirement);
+                return has_changed && depot.ends_of(rule, sensor).into_iter().flatten().any(|end| end < at);
             }
-            Stage::UploadedTo(_) => return false,
-            _ if rule_end || retirement && !has_read() => return false,
+            Stage::UploadedTo(_) | Stage::Restated { .. } | Stage::Run { .. } => return false,
+            _ if depot.is_past_its_end(&event) => return false,
             Stage::Confirmed(start) => (start, RunEnd::Open),
             Stage::Found { start, end } => (start, end),
             Stage::Continuing | Stage::Ended(_) | Stage::Cut(_) => {
@@ -227,9 +245,11 @@ impl Record {
             }
         };
         let (run, key) = (Extent::of_run(start, end, extremes.unwrap_or_default()), (sensor, rule, start));
-        // Its id is taken if its first reading once began an excursion, and then came to end that one. The two are joined.
-        let is_taken = self.0.get(&key).is_some_and(|it| it.extent.ends_by(start));
-        let mut keys = self.overlapping(depot, (sensor, rule, start - Time::from(is_taken)), end.limit());
+        let mut keys = self.overlapping(depot, key, end.limit());
+        let is_withdrawn = |key: &Key| self.0[key].extent.withdrawn.is_some();
+        if keys.is_empty() && self.anchored_in(depot, key, end.limit()).iter().any(is_withdrawn) {
+            return self.restate((name, depot), &Restatement::of_one_run(event, start, end), is_of_new_rule);
+        }
         // While a rule is followed again, a run is open that has ended before those after it.
         let first = keys.first().copied();
         keys.retain(|key| Some(*key) == first || !self.0[key].is_interrupted || self.0[key].listed_at <= at);
@@ -385,7 +405,10 @@ impl Record {
             (new.ordinal, new.id) = (again.ordinal, again.id);
         }
         let is_twin = |(other, it): &(&Key, &LocalExcursion)| {
-            other.1 < key.1 && it.extent.start == new.extent.start && it.rule.name == new.rule.name
+            other.1 < key.1
+                && it.extent.withdrawn == new.extent.withdrawn
+                && it.extent.start == new.extent.start
+                && it.rule.name == new.rule.name
         };
         match self.of_stay(&depot.numbering, &key.0).filter(is_twin).max_by_key(|it| it.0.1) {
             // The old rule's end may be logged at a time that the list has yet to reach.

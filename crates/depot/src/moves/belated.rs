@@ -13,6 +13,7 @@ impl Numbering {
     pub fn is_belated(&self, facts: &Facts, event: &ExcursionEvent) -> bool {
         let date = match event.stage {
             Stage::Confirmed(date) | Stage::Found { start: date, .. } | Stage::Ended(date) => date,
+            Stage::Restated { from: date, .. } | Stage::Run { start: date, .. } => date,
             Stage::Explained { from, to, .. } if from == to => from,
             _ => return false,
         };

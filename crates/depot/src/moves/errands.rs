@@ -101,8 +101,9 @@ impl<L: Log> Depot<L> {
         due.sort_by_key(|it| due_at(&it.0));
         for (route, ranges) in due.into_iter().take(room) {
             // A value stands until the next reading that counts. So what lies before one is filled in from there, and leaves no false gap.
-            let is_backwards = matches!(route, Route::Check(_))
-                && ranges.iter().any(|(no, times)| self.last_time_of(self.name_of(*no)) > Some(*times.end()));
+            // A depot that they are passed on to is likely to have one.
+            let is_backwards = matches!(route, Route::Pass(_))
+                || ranges.iter().any(|(no, times)| self.last_time_of(self.name_of(*no)) > Some(*times.end()));
             let errand = self.errands.0.entry(route.clone()).or_default();
             let most = if errand.is_open { Parcel::MOST_READINGS } else { FIRST_PARCEL };
             let kept = match is_backwards {

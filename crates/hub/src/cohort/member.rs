@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, Mark, MeasureNo, Span, Spans, Stage, Time};
+use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, Mark, MeasureNo, Span, Spans, Time};
 
 use super::backlog::{Backlog, rows_of};
 use crate::allowance::Loan;
@@ -512,7 +512,7 @@ impl Member {
 
     /// When the first excursion that the root may not have listed was confirmed.
     pub fn first_unlisted(&self) -> Option<Time> {
-        let is_new = |event: &&ExcursionEvent| matches!(event.stage, Stage::Confirmed(_) | Stage::Found { .. });
+        let is_new = |event: &&ExcursionEvent| event.stage.run().is_some();
         let reported = self.batches.iter().flat_map(|batch| &batch.2).find(is_new).map(|event| event.at);
         reported.or(self.unlisted.map(|word| word.0))
     }

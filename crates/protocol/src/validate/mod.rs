@@ -74,6 +74,15 @@ pub fn are_sane_events(events: &[ExcursionEvent], cursor: Cursor, sensors: usize
                 (0..=cursor.newest).contains(&time)
             }
             Stage::Found { start, end } => start >= 0 && (start..=cursor.newest).contains(&end.time().unwrap_or(start)),
+            // A stretch may reach just past its readings, where they border on a gap.
+            Stage::Restated { from, to, .. } => {
+                (0..to).contains(&from)
+                    && (to == Time::MAX || to <= cursor.newest.saturating_add(3))
+                    && from <= cursor.newest
+            }
+            Stage::Run { start, end, .. } => {
+                start >= 0 && (start..=cursor.newest.saturating_add(1)).contains(&end.time().unwrap_or(start))
+            }
             Stage::Explained { from, to, until } | Stage::ExplainedAtMost { from, to, until } => {
                 [from, to, until].iter().all(|it| (0..2 * crate::END_OF_TIME).contains(it))
             }

@@ -1,9 +1,11 @@
 //! Events of excursions. Nearly every report has none, and then they cost a small part of a bit.
 
-use tiertrack_query::{ExcursionEvent, Extremes, RunEnd, Stage, Time};
+use tiertrack_query::{ExcursionEvent, Extremes, RunEnd, RunProof, Stage, Time};
 
 use super::coder::{Coder, Field};
 use super::mixer::context;
+
+const PROOFS: [RunProof; 4] = [RunProof::Sure, RunProof::Thin, RunProof::IfListed, RunProof::IfLonger];
 
 /// Each happened a little before the cursor's `time`. Under one rule, runs are confirmed after much the same time, and at
 /// much the same values.
@@ -38,13 +40,13 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             Stage::Confirmed(start) => (1, start),
             Stage::Ended(end) => (2, end),
             Stage::Cut(end) => (3, end),
-            Stage::Found { start, end: RunEnd::Open } => (4, start),
-            Stage::Found { start, end: RunEnd::At(_) } => (5, start),
-            Stage::Found { start, end: RunEnd::Cut(_) } => (6, start),
-            Stage::Found { start, end: RunEnd::After(_) } => (7, start),
+            Stage::Found { start, end } => (4 + kind_of(end), start),
             Stage::Explained { from, .. } => (8, from),
             Stage::ExplainedAtMost { from, .. } => (9, from),
             Stage::UploadedTo(time) => (10, time),
+            Stage::Restated { from, to: Time::MAX, .. } => (11, from),
+            Stage::Restated { from, .. } => (12, from),
+            Stage::Run { start, end, .. } => (13 + kind_of(end), start),
         };
         coder.int(Field::Excursion, &[on(4), context!(on(4), *rule)], 0, &mut kind);
         let of_kind = |part: u8| [context!(on(part), kind), context!(on(part), kind, *rule)];
@@ -53,27 +55,39 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             last_when = when;
         }
         let (mut end, mut until) = match *stage {
-            Stage::Found { end, .. } => (end.time().unwrap_or(0), 0),
+            Stage::Restated { to, .. } => (to, 0),
+            Stage::Found { end, .. } | Stage::Run { end, .. } => (end.time().unwrap_or(0), 0),
             Stage::Explained { to, until, .. } | Stage::ExplainedAtMost { to, until, .. } => (to, until),
             _ => (0, 0),
         };
-        if (5..10).contains(&kind) {
+        if matches!(kind, 5..10 | 12 | 14..17) {
             coder.int(Field::Excursion, &of_kind(9), when.into(), &mut end);
         }
         if (8..10).contains(&kind) {
             coder.int(Field::Excursion, &of_kind(10), end.into(), &mut until);
         }
+        let mut detail = match *stage {
+            Stage::Restated { is_split, .. } => u8::from(is_split),
+            Stage::Run { proof, .. } => proof as u8,
+            _ => 0,
+        };
+        if (11..17).contains(&kind) {
+            coder.int(Field::Excursion, &of_kind(12), 0, &mut detail);
+        }
+        let ends = [RunEnd::Open, RunEnd::At(end), RunEnd::Cut(end), RunEnd::After(end)];
         *stage = match kind {
             0 => Stage::Continuing,
             1 => Stage::Confirmed(when),
             3 => Stage::Cut(when),
-            4 => Stage::Found { start: when, end: RunEnd::Open },
-            5 => Stage::Found { start: when, end: RunEnd::At(end) },
-            6 => Stage::Found { start: when, end: RunEnd::Cut(end) },
-            7 => Stage::Found { start: when, end: RunEnd::After(end) },
+            4..8 => Stage::Found { start: when, end: ends[usize::from(kind - 4)] },
             8 => Stage::Explained { from: when, to: end, until },
             9 => Stage::ExplainedAtMost { from: when, to: end, until },
             10 => Stage::UploadedTo(when),
+            11 => Stage::Restated { from: when, to: Time::MAX, is_split: detail != 0 },
+            12 => Stage::Restated { from: when, to: end, is_split: detail != 0 },
+            13..17 => {
+                Stage::Run { start: when, end: ends[usize::from(kind - 13)], proof: PROOFS[usize::from(detail % 4)] }
+            }
             _ => Stage::Ended(when),
         };
         if coder.is(Field::Flag, &[on(6)], extremes.is_some()) {
@@ -84,4 +98,13 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
         }
         last_news = (*stage, *extremes);
     });
+}
+
+fn kind_of(end: RunEnd) -> u8 {
+    match end {
+        RunEnd::Open => 0,
+        RunEnd::At(_) => 1,
+        RunEnd::Cut(_) => 2,
+        RunEnd::After(_) => 3,
+    }
 }

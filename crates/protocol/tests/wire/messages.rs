@@ -131,9 +131,17 @@ fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
             until
         }),
         any::<[u32; 3]>().prop_map(|it| Stage::Explained { from: it[0].into(), to: it[1].into(), until: it[2].into() }),
-        (number!(i64), number!(i64), 0..4_usize).prop_map(|(start, end, kind)| {
+        (number!(i64), number!(i64), 0..4_usize, 0..5_usize).prop_map(|(start, end, kind, proof)| {
             use tiertrack_query::RunEnd::{After, At, Cut, Open};
-            Stage::Found { start, end: [Open, At(end), Cut(end), After(end)][kind] }
+            use tiertrack_query::RunProof::{IfListed, IfLonger, Sure, Thin};
+            let end = [Open, At(end), Cut(end), After(end)][kind];
+            let proof = [Sure, Thin, IfListed, IfLonger].get(proof);
+            proof.map_or(Stage::Found { start, end }, |&proof| Stage::Run { start, end, proof })
+        }),
+        (number!(i64), of(number!(i64)), any::<bool>()).prop_map(|(from, to, is_split)| Stage::Restated {
+            from,
+            to: to.unwrap_or(i64::MAX),
+            is_split
         }),
         number!(i64).prop_map(Stage::Confirmed),
         number!(i64).prop_map(Stage::Ended),

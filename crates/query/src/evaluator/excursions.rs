@@ -12,8 +12,11 @@ mod extent;
 mod follower;
 mod late;
 mod preview;
+mod restatement;
+mod retelling;
 mod search;
 mod spells;
+mod stretch;
 mod tracks;
 mod trial;
 
@@ -24,9 +27,11 @@ use std::ops::ControlFlow;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use self::extent::Extent;
+pub use self::extent::{Extent, Withdrawal};
 pub use self::follower::Follower;
-pub use self::preview::{Preview, as_repeatable};
+pub use self::preview::Preview;
+pub use self::restatement::{Candidate, News, Placed, Proof, Restatement, Standing};
+pub use self::retelling::{as_repeatable, restated_afresh};
 pub(super) use self::search::RunSearch;
 pub use self::spells::{explain, lasted_to};
 use self::tracks::Tracks;
@@ -79,7 +84,7 @@ pub enum Stage {
     Ended(Time),
     /// The run cannot be followed past this time, since its sensor then read under other labels or began afresh.
     Cut(Time),
-    /// Late readings show that this much of a run is an excursion. It widens a listed one that it overlaps, or else is listed.
+    /// This much of a run is an excursion, which may be no news. It widens a listed one that it overlaps, or else is listed.
     Found { start: Time, end: RunEnd },
     /// Any excursion that starts in this range, ends included, is [explained](explain) for as long as it has not outlasted `until`.
     Explained { from: Time, to: Time, until: Time },
@@ -87,9 +92,23 @@ pub enum Stage {
     ExplainedAtMost { from: Time, to: Time, until: Time },
     /// A logger has uploaded its readings up to this time, so any run that is open has [lasted](lasted_to) that long.
     UploadedTo(Time),
+    /// From one time and before the other, the excursions are exactly the [`Stage::Run`]s that follow. `to` is [`Time::MAX`] if it
+    /// takes in the newest reading. If a run `is_split`, what was listed beyond these times may have had other parts' extremes.
+    Restated { from: Time, to: Time, is_split: bool },
+    /// Its extremes are those of all its readings in the stretch that is restated.
+    Run { start: Time, end: RunEnd, proof: Proof },
 }
 
 impl Stage {
+    /// The start and the end of the run that it may list.
+    pub fn run(self) -> Option<(Time, RunEnd)> {
+        match self {
+            Stage::Confirmed(start) => Some((start, RunEnd::Open)),
+            Stage::Found { start, end } | Stage::Run { start, end, .. } => Some((start, end)),
+            _ => None,
+        }
+    }
+
     /// Until when an excursion with this start is explained after this event, given until when it `was`.
     pub fn explains(self, start: Time, was: Option<Time>) -> Option<Time> {
         match self {
@@ -486,6 +505,23 @@ impl Track {
         let is_periodic = monitor.has_period(self.sensor, reading.logged_at, reading.logged_at);
         if is_periodic && self.run.as_ref().is_some_and(|run| !run.is_confirmed && has_lasted(run)) {
             self.confirm(monitor, reading.logged_at, events);
+        }
+        if let Some(run) = self.run().filter(|run| reading.time - run.first.time < monitor.terms.held_for)
+            && self.may_be_open(monitor, reading.logged_at)
+            && monitor.has_period(self.sensor, -1, reading.logged_at)
+        {
+            // It had stood only because this reading was held up.
+            let (start, at) = (run.first.time, reading.logged_at);
+            let (rule, sensor, stage) =
+                (monitor.rule, sensor, Stage::Restated { from: start, to: Time::MAX, is_split: false });
+            events.keep_last(rule, sensor);
+            events.list.push(ExcursionEvent { rule, sensor, at, stage, extremes: None });
+            return self.end(
+                monitor,
+                at,
+                Stage::Run { start, end: RunEnd::At(reading.time), proof: Proof::IfLonger },
+                events,
+            );
         }
         self.end(monitor, reading.logged_at, Stage::Ended(reading.time), events);
     }

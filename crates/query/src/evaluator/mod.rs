@@ -26,8 +26,9 @@ use std::sync::Arc;
 pub use self::chains::STRETCH;
 use self::chains::last_late;
 pub use self::excursions::{
-    CHECKPOINT, Events, ExcursionEvent, ExcursionFinder, Extent, Extremes, Follower, FoundRun, Preview, RuleTrial,
-    RunEnd, RunFinder, SilentRun, Stage, as_repeatable, explain, lasted_to,
+    CHECKPOINT, Candidate, Events, ExcursionEvent, ExcursionFinder, Extent, Extremes, Follower, FoundRun, News, Placed,
+    Preview, Proof as RunProof, Restatement, RuleTrial, RunEnd, RunFinder, SilentRun, Stage, Standing, Withdrawal,
+    as_repeatable, explain, lasted_to, restated_afresh,
 };
 pub use self::fill::{FillPass, Portion};
 use self::latest::{Latest, admitted};

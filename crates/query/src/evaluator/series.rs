@@ -69,6 +69,8 @@ pub(super) struct LateNews(pub BTreeMap<SensorNo, Changed>);
 pub(super) struct Changed {
     /// By time, each reading that is new or has a new `previous`, with that.
     pub readings: BTreeMap<Time, (Reading, Option<Sample>)>,
+    /// Those of them that are not new, each with the `previous` that it had.
+    pub former: BTreeMap<Time, Option<Sample>>,
     /// The time of the newest that the finder of excursions has been given, if newer ones were [held back](LateNews::holds_back).
     pub held_after: Option<Time>,
 }
@@ -79,9 +81,11 @@ impl LateNews {
         let mut count = 0;
         for record in records {
             let &Record::Late { reading, before, after } = record else { continue };
-            let changed = &mut self.0.entry(relabels.stay(&reading.sensor)[0]).or_default().readings;
-            changed.insert(after.time, (after, Some(reading.into())));
-            changed.insert(reading.time, (reading, before.map(Sample::from)));
+            let changed = self.0.entry(relabels.stay(&reading.sensor)[0]).or_default();
+            if changed.readings.insert(after.time, (after, Some(reading.into()))).is_none() && after != reading {
+                changed.former.insert(after.time, before.map(Sample::from));
+            }
+            changed.readings.insert(reading.time, (reading, before.map(Sample::from)));
             count += 1;
         }
         count
@@ -92,12 +96,18 @@ impl LateNews {
     pub fn holds_back(&mut self, relabels: &Relabels, &Replayed { reading, previous }: &Replayed) -> bool {
         let Some(changed) = self.0.get_mut(&relabels.stay(&reading.sensor)[0]) else { return false };
         changed.readings.entry(reading.time).or_insert((reading, previous.map(Sample::from)));
+        changed.former.remove(&reading.time);
         changed.held_after.get_or_insert(previous.map_or(-1, |it| it.time));
         true
     }
 }
 
 impl Changed {
+    /// Whether the finder of excursions has yet to be given the reading of this time.
+    pub fn is_new(&self, time: Time) -> bool {
+        self.readings.contains_key(&time) && !self.former.contains_key(&time)
+    }
+
     /// Whether the run that ends at the stay's newest reading may now begin elsewhere. It is known to reach back to `since`, and if
     /// that makes it `is_long` enough, nothing earlier matters.
     pub fn may_move(&self, since: Option<Time>, is_long: bool, predicate: &Predicate) -> bool {

@@ -8,7 +8,8 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use tiertrack_query::{
     Batch, Catalog, Evaluator, Events, ExcursionEvent, ExcursionFinder, Extremes, Floor, Layout, Log, Logged, LookBack,
-    MemoryLog, Monitor, Queries, Reading, Record, Relabels, RuleText, RunEnd, STRETCH, Sensor, SensorNo, Stage, Time,
+    MemoryLog, Monitor, Queries, Reading, Record, Relabels, RuleText, RunEnd, RunProof, STRETCH, Sensor, SensorNo,
+    Stage, Time,
 };
 
 use crate::random::{self, History, SENSORS_EACH};
@@ -74,7 +75,7 @@ fn by_definition(history: &History, monitor: &Monitor, floor: Floor, time: Time)
             let awaited_upload = monitor.uploads_every.and(monitor.terms.since).is_some_and(goes_on_after);
             if shows_it(&last)
                 || awaited_upload && last.time - first.time >= held_for
-                || monitor.is_periodic && has_stood
+                || monitor.is_periodic && has_stood && end.is_none_or(|end| end.time - first.time >= held_for)
             {
                 let extremes = run.iter().map(|&at| Extremes::of(own[at].value)).reduce(Extremes::merge).unwrap();
                 found.insert((sensor, first.time), (end.map(|end| end.time), extremes));
@@ -98,6 +99,8 @@ fn record(found: &mut Found, events: Vec<ExcursionEvent>, may_repeat: bool) {
             (Stage::Ended(end), Some(open)) => *open = (Some(end), open.1.merge(extremes.unwrap())),
             // It is sent in case the sensor has had a period.
             (Stage::Ended(_), None) => {}
+            (Stage::Restated { from, .. }, _) => drop(found.remove(&(sensor, from))),
+            (Stage::Run { proof: RunProof::IfLonger, .. }, None) => {}
             (Stage::Cut(_), _) => panic!("one log cuts no run"),
             other => panic!("out of turn: {other:?}"),
         }
@@ -267,7 +270,10 @@ fn a_run_that_a_late_reading_shows_begins_with_the_oldest_reading_that_a_gap_lea
     let others = vec![Record::Late { reading: at(13_000), before: Some(at(12_000)), after: at(19_000) }];
     log.append_batch(Batch { logged_at: 20_000, boot: 1, readings: Vec::new(), others }).unwrap();
     let events = evaluator.advance(&log, 20_000, usize::MAX, u64::MAX).unwrap().excursions;
-    assert_eq!(events.last().map(|it| it.stage), Some(Stage::Found { start: 1000, end: RunEnd::At(19_500) }));
+    assert_eq!(
+        events.last().map(|it| it.stage),
+        Some(Stage::Run { start: 1000, end: RunEnd::At(19_500), proof: RunProof::Sure })
+    );
 }
 
 /// An old disk may still have the log from before its depot's break.

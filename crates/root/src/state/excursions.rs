@@ -24,6 +24,7 @@ mod owners;
 #[cfg(test)]
 mod paging_tests;
 mod recalled;
+mod restating;
 mod suspended;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,8 +34,8 @@ use std::sync::{Arc, OnceLock};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    DepotId, ExcursionEvent, Extremes, Limit, MAX_ENDED_RULES, Millis, Problems, Relabels, RuleId, RuleTerms, SensorNo,
-    Shared, Time,
+    DepotId, ExcursionEvent, Extremes, Limit, MAX_ENDED_RULES, Millis, News, Problems, Relabels, RuleId, RuleTerms,
+    SensorNo, Shared, Time, Withdrawal,
 };
 
 use self::merging::BySensor;
@@ -102,7 +103,7 @@ pub struct Excursion {
     uploaded_to: Option<Time>,
     #[serde(default)]
     alerts: AlertHistory,
-    /// Late readings may have split its run. The last part had lasted its `for` by this time, so no cut ends it sooner.
+    /// Under release 0.5.0, late readings may have split its run. The last part had lasted its `for` by this time, so no cut ends it sooner.
     #[serde(default)]
     reaches_to: Option<Time>,
     /// By a note's time, the earlier one at which its author saw this. It is `None` if they saw no cause for alarm, and there is one.
@@ -117,6 +118,12 @@ pub struct Excursion {
     /// A move had held up its readings until after the end of its rule.
     #[serde(default)]
     pub is_belated: bool,
+    /// Its extremes may be those of a part that late readings have split off.
+    #[serde(default)]
+    has_only_bounds: bool,
+    withdrawn: Option<Withdrawal>,
+    /// Its page waits until then, since it is an excursion only by one long step between readings.
+    thin_until: Option<Time>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -130,7 +137,7 @@ struct Page {
 
 impl Page {
     fn count(&mut self, excursion: &Excursion, by: isize) {
-        if !excursion.is_acknowledged() {
+        if !excursion.is_acknowledged() && !excursion.is_withdrawn() {
             self.unacknowledged = self.unacknowledged.strict_add_signed(by);
             self.explained = self.explained.strict_add_signed(by * isize::from(excursion.is_explained));
         }
@@ -184,6 +191,9 @@ pub struct ExcursionRecord {
     /// For each rule that has listed any or yet may, a digest of all that it says but its length. Rules that share one have the same runs.
     #[serde(default)]
     conditions: Shared<BTreeMap<RuleId, u64>>,
+    /// The `for` of each of those, unless it had left the catalog before release 0.6.0.
+    #[serde(default)]
+    lengths: Shared<BTreeMap<RuleId, Millis>>,
     /// What each retired depot had open when it was let go.
     #[serde(default)]
     suspended: Shared<BTreeMap<DepotId, Suspended>>,
@@ -342,7 +352,12 @@ impl State {
         if !self.is_as_release_0_4 {
             first.sort_by_key(|it| if was_in_force(it) { it.rule } else { RuleId::MAX });
         }
-        first.into_iter().chain(previewed).for_each(|event| self.take_event(report, event, &mut ended_repeats));
+        for news in News::of(first.into_iter().chain(previewed)) {
+            match news {
+                News::Event(event) => self.take_event(report, event, &mut ended_repeats),
+                News::Restatement(told) => self.take_restatement(report, told, &mut ended_repeats),
+            }
+        }
         self.cut_as_of_report(report, events);
         if !ended_repeats.is_empty() || !self.excursions.repeats.is_empty() {
             self.review_repeats((depot, &relabels), ended_repeats);

@@ -7,7 +7,7 @@
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Relabels, RuleId, RunEnd, SensorNo, Stage, Time};
+use tiertrack_query::{DepotId, ExcursionEvent, Extent, Extremes, Relabels, RuleId, RunEnd, SensorNo, Stage, Time};
 
 use super::State;
 use super::excursions::{ExcursionId, ExcursionRecord};
@@ -22,11 +22,29 @@ pub(super) struct Repeat {
     #[serde(default)]
     pub widened_to: Option<Time>,
     pub explained_until: Option<Time>,
+    #[serde(default)]
+    pub has_only_bounds: bool,
 }
 
 impl Repeat {
     pub fn new(start: Time, extremes: Extremes) -> Repeat {
-        Repeat { start, extremes, widened_to: None, explained_until: None }
+        Repeat { start, extremes, widened_to: None, explained_until: None, has_only_bounds: false }
+    }
+
+    pub fn of(anchor: Time, Extent { start, extremes, explained_until, has_only_bounds, .. }: Extent) -> Repeat {
+        let widened_to = (start != anchor).then_some(start);
+        Repeat { start: anchor, extremes, widened_to, explained_until, has_only_bounds }
+    }
+
+    pub fn anchor(self) -> Time {
+        self.start
+    }
+
+    /// Given its end, and whether that is a cut.
+    pub fn extent(self, ending: Option<(Time, bool)>) -> Extent {
+        let Repeat { start, extremes, widened_to, explained_until, has_only_bounds } = self;
+        let (start, end, is_cut) = (widened_to.unwrap_or(start), ending.map(|it| it.0), ending.is_some_and(|it| it.1));
+        Extent { start, end, is_cut, extremes, explained_until, has_only_bounds, withdrawn: None }
     }
 
     pub fn explain(&mut self, news: Stage) {
@@ -89,7 +107,9 @@ impl State {
             .namesakes(id)
             .flat_map(|id| self.excursions.of_same_run(id).chain(self.excursions.widened_to(id)))
             .filter(move |(other, it)| {
-                it.start(*other) == id.start && Some(&self.excursions.rule(other.rule).name) == name
+                it.start(*other) == id.start
+                    && !it.is_withdrawn()
+                    && Some(&self.excursions.rule(other.rule).name) == name
             });
         let around = name.filter(|_| may_be_older).into_iter().flat_map(move |name| {
             self.namesakes(id).flat_map(|id| self.excursions.around(id, name, self.cursor(id.depot).broke_at))
@@ -99,14 +119,22 @@ impl State {
     }
 
     /// Takes a run that has just been confirmed. [`State::review_repeats`] must follow.
-    pub(super) fn list_or_hold(&mut self, id: ExcursionId, extremes: Extremes) {
+    pub(super) fn list_or_hold(&mut self, id: ExcursionId, run: Repeat) {
         let is_previewed = self.is_previewed(id.depot, id.rule);
         // Its next event may move its start, as it does when a depot first tells restored roots of the id that it had.
-        let has_twin = self.twins(id, is_previewed || !self.is_as_release_0_4).next().is_some();
+        let has_twin = self.twins(run.place(id), is_previewed || !self.is_as_release_0_4).next().is_some();
         match self.excursions.get(id) {
             Some(_) => {}
-            None if !has_twin => self.list_excursion(id, extremes),
-            None => self.excursions.hold(id, Repeat::new(id.start, extremes)),
+            None if !has_twin => self.list_repeat(id, run),
+            None => self.excursions.hold(id, run),
+        }
+    }
+
+    /// Takes a run that is over. It is left for the end of the report if it `may_change` within that, or if its explanation matters.
+    pub(super) fn list_ended_run(&mut self, run: EndedRepeat, may_change: bool, ended: &mut Vec<EndedRepeat>) {
+        match may_change || !self.twins_paging_otherwise(run.1.place(run.0), run.2).is_empty() {
+            true => ended.push(run),
+            false => self.list_unless_repeat(run),
         }
     }
 

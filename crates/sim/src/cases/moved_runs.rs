@@ -187,8 +187,7 @@ fn a_memory_that_goes_straight_to_the_new_depot_lists_no_lone_warm_reading() {
 }
 
 #[test]
-#[should_panic(expected = "one warm reading is listed as an excursion")]
-fn known_issue_a_memory_that_is_passed_on_in_parcels_lists_a_lone_warm_reading() {
+fn a_memory_that_is_passed_on_in_parcels_lists_no_lone_warm_reading() {
     assert_eq!([0, 1].map(|phase| upload_after_a_move(0, phase)), [0, 0], "one warm reading is listed as an excursion");
 }
 

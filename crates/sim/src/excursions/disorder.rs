@@ -1,40 +1,27 @@
 //! One rule's excursions in a stay whose readings did not all come in order.
 //!
-//! "Late readings may add or widen excursions, and never split or remove one. Once it has ended, each true run is overlapped by a listed
-//! excursion, and by at most one that is uncut." So the true runs are worked out again whenever the stay or its excursions have changed.
-//! An excursion must also have been one at some point of the log.
+//! "The excursions with `withdrawn: false` are exactly the true runs, in whatever order and batches the readings came." So the true runs are
+//! worked out again whenever the stay or its excursions have changed. One that is withdrawn must have been a run at some point of the log.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use tiertrack_query::{Extremes, Reading, Time};
+use tiertrack_query::{Extent, Reading, Time};
 
 use super::Rule;
-use crate::clock::Instant;
+use crate::clock::{DAY, Instant};
 use crate::roster::Sensor;
 use crate::truth::{Fact, Logged};
 
 /// An excursion as it is listed now.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Shown {
-    pub start: Time,
-    pub end: Option<Time>,
-    pub is_cut: bool,
-    pub extremes: Extremes,
-}
-
-impl Shown {
-    /// A cut is dated by log time, which readings may be ahead of.
-    fn overlaps(self, first: Time, last: Time) -> bool {
-        self.start <= last && (first <= self.start || first < self.end.unwrap_or(Time::MAX))
-    }
-}
+pub type Shown = Extent;
 
 /// By the sensor and the start that are in their ids.
 pub type Listing = BTreeMap<(usize, Time), Shown>;
 
-/// The rules that have replaced one. A late reading that they see adds its value to an excursion that has ended, and moves its start or
-/// its end only under the same condition.
+/// The rules that have replaced one. A late reading that they see adds its value to an excursion that has ended, and corrects it
+/// otherwise only under the same condition.
 #[derive(Clone, Copy, Default)]
 pub struct Heirs {
     pub exist: bool,
@@ -54,16 +41,40 @@ pub struct Runs<'a> {
     pub ended_at: Option<Instant>,
     /// The stay or the rule has ended.
     pub is_over: bool,
+    /// What was logged up to then may have been out of the depot's reach.
+    pub gone_to: Option<Time>,
 }
 
-/// No excursion has gone, or has been narrowed.
-pub fn check_growth(before: &Listing, now: &Listing) -> Result<()> {
+/// No excursion has gone, and each has the reading of its id, or is withdrawn to that.
+pub fn check_ids(before: &Listing, now: &Listing) -> Result<()> {
     for (id, was) in before {
-        let is = now.get(id).with_context(|| format!("an excursion was removed: {id:?}, {was:?}"))?;
-        let has_shrunk = was.end.zip(is.end).is_some_and(|(was, is)| is < was) && !was.is_cut && !is.is_cut;
-        ensure!(is.start <= was.start && !has_shrunk, "an excursion was narrowed: from {was:?} to {is:?}");
+        now.get(id).with_context(|| format!("an excursion was removed: {id:?}, {was:?}"))?;
+    }
+    for (id, it) in now {
+        let is_well = match it.withdrawn {
+            Some(_) => (it.start, it.end, it.is_cut) == (id.1, Some(id.1), false),
+            None => it.start <= id.1 && (it.is_cut || !it.ends_by(id.1)),
+        };
+        ensure!(is_well, "an excursion has left the reading of its id: {id:?}, {it:?}");
     }
     Ok(())
+}
+
+/// Readings in order narrow no excursion, and withdraw one only if it had lasted by a `period`.
+pub fn check_in_order(before: &Listing, now: &Listing, sensors: &[Sensor]) -> Result<()> {
+    for (id, is) in now {
+        if is.withdrawn.is_some() {
+            ensure!(has_had_a_period(sensors, id.0), "an excursion is withdrawn for no reason: {id:?}, {is:?}");
+        } else if let Some(was) = before.get(id) {
+            let has_shrunk = was.end.zip(is.end).is_some_and(|(was, is)| is < was) && !was.is_cut && !is.is_cut;
+            ensure!(is.start <= was.start && !has_shrunk, "an excursion was narrowed: from {was:?} to {is:?}");
+        }
+    }
+    Ok(())
+}
+
+fn has_had_a_period(sensors: &[Sensor], no: usize) -> bool {
+    sensors.iter().filter(|it| it.name == sensors[no].name).flat_map(|it| &it.profiles).any(|it| it.1.period.is_some())
 }
 
 impl Runs<'_> {
@@ -80,15 +91,16 @@ impl Runs<'_> {
             == Some(true)
     }
 
+    fn is_alike(&self, a: Reading, b: Reading) -> bool {
+        a.sensor == b.sensor || self.rule.condition.reads_alike(&self.sensor(a).labels, &self.sensor(b).labels)
+    }
+
     /// The runs of some readings that are in order of time, as ranges of them. "A relabel cuts a run only if the rule reads the changed label."
-    fn runs(&self, readings: &[Reading]) -> Vec<std::ops::Range<usize>> {
-        let mut runs: Vec<std::ops::Range<usize>> = Vec::new();
+    fn runs(&self, readings: &[Reading]) -> Vec<Range<usize>> {
+        let mut runs: Vec<Range<usize>> = Vec::new();
         for (place, &reading) in readings.iter().enumerate() {
             let previous = place.checked_sub(1).map(|place| readings[place]);
-            let is_alike = |it: Reading| {
-                it.sensor == reading.sensor
-                    || self.rule.condition.reads_alike(&self.sensor(it).labels, &self.sensor(reading).labels)
-            };
+            let is_alike = |it: Reading| self.is_alike(it, reading);
             match runs.last_mut() {
                 _ if !self.holds(reading, previous) => {}
                 Some(run) if run.end == place && previous.is_some_and(is_alike) => run.end += 1,
@@ -96,6 +108,10 @@ impl Runs<'_> {
             }
         }
         runs
+    }
+
+    fn readings(&self) -> Vec<Reading> {
+        self.facts.iter().map(|it| it.1.logged.reading).collect()
     }
 
     /// `listed` are this stay's under this rule, of which `before` were there at the last check. `twins` are under other rules of its name.
@@ -107,58 +123,112 @@ impl Runs<'_> {
         twins: &[Shown],
         (heirs, unended): (Heirs, &Runs),
     ) -> Result<()> {
-        let readings = Vec::from_iter(self.facts.iter().map(|it| it.1.logged.reading));
-        let mut uncut = Vec::from_iter(listed.values().copied().filter(|it| !it.is_cut));
-        uncut.sort_by_key(|it| it.start);
-        let pair = uncut.windows(2).find(|pair| pair[0].end.is_none_or(|end| pair[1].start < end));
-        ensure!(pair.is_none(), "two excursions overlap: {pair:?}");
-
+        let readings = self.readings();
         let runs = self.runs(&readings);
-        for run in runs.iter().filter(|run| self.is_due(run)) {
+        // The rules that have replaced it have seen readings that it has not.
+        let is_overtaken = heirs.exist && unended.facts.len() > self.facts.len();
+        for run in &runs {
             let (first, last) = (readings[run.start].time, readings[run.end - 1].time);
-            let is_listed = listed.values().chain(twins).any(|it| it.overlaps(first, last));
-            ensure!(is_listed, "a true run is not listed: from {:?} to {last}, among {listed:?}", readings[run.start]);
-            let over_it = uncut.iter().filter(|it| it.overlaps(first, last)).count();
-            ensure!(over_it <= 1, "a true run is listed twice: from {first} to {last}, among {listed:?}");
+            let own = listed.iter().filter(|(id, it)| it.withdrawn.is_none() && (first..=last).contains(&id.1));
+            ensure!(
+                own.count() <= 1 || self.has_a_gap(),
+                "a true run is listed twice: from {first} to {last}, among {listed:?}"
+            );
+            let is_listed = listed.values().chain(twins).any(|it| match is_overtaken || self.has_a_gap() {
+                true => {
+                    it.start <= last
+                        && (first <= it.start || first < it.limit())
+                        && (is_overtaken || it.withdrawn.is_none())
+                }
+                false => self.has_bounds_of(it, run),
+            });
+            ensure!(
+                is_listed || !self.is_due(run),
+                "a true run is not listed: from {:?} to {last}, among {listed:?} and {twins:?}",
+                readings[run.start]
+            );
         }
-        let is_running = !self.is_over && runs.last().is_some_and(|run| run.end == readings.len());
         for (id, shown) in listed {
+            let is_running = !self.is_over && runs.last().is_some_and(|run| run.end == readings.len());
             ensure!(shown.end.is_some() || is_running, "an excursion is left open: {id:?}, {shown:?}");
-            if before.get(id) == Some(shown) {
+            let has_happened = before.contains_key(id) || self.was_excursion_at(id.1);
+            ensure!(has_happened, "an excursion is listed that did not happen: {id:?}, {shown:?}");
+            if let Some(withdrawal) = shown.withdrawn {
+                let joins = |it: &Shown| it.overlaps(id.1, id.1 + 1);
+                ensure!(
+                    withdrawal.joined_to.is_none() || is_overtaken || listed.values().chain(twins).any(joins),
+                    "an excursion is joined to none: {id:?}, {shown:?}, among {listed:?}"
+                );
                 continue;
             }
-            let end = shown.end.filter(|_| !shown.is_cut);
-            let [for_bounds, for_values] =
-                [heirs.share_condition, heirs.exist].map(|sees| if sees && end.is_some() { unended } else { self });
-            let has_happened =
-                for_bounds.has_ever(shown.start, true) && (before.contains_key(id) || self.was_excursion_at(id.1));
-            ensure!(has_happened, "an excursion is listed that did not happen: {id:?}, {shown:?}");
+            let may_be_corrected = is_overtaken && shown.end.is_some() && !shown.is_cut;
+            let mut ends = unended.facts.iter().map(|it| it.0).filter(|&it| self.facts.iter().all(|own| own.0 < it));
+            let as_of =
+                |end| Runs { facts: unended.facts.iter().copied().filter(|it| it.0 <= end).collect(), ..*unended };
+            let Err(flaw) = self.judge(id.1, shown, true) else { continue };
+            let is_corrected = |end| {
+                as_of(end).judge(id.1, shown, false).is_ok()
+                    && (heirs.share_condition || runs.iter().any(|run| self.has_bounds_of(shown, run)))
+            };
             ensure!(
-                end.is_none_or(|end| for_bounds.has_ever(end, false)),
-                "an excursion ends wrongly: {id:?}, {shown:?}"
+                may_be_corrected && (before.get(id) == Some(shown) || ends.any(is_corrected)),
+                "{flaw}: {id:?}, {shown:?}"
             );
-            // A reading that fails, and is the newest when it comes, ends any excursion for good.
-            let in_order = self.facts.iter().filter(|it| it.1.next.is_none()).map(|it| it.1.logged.reading.time);
-            let mut inside = in_order.filter(|&time| !shown.is_cut && shown.overlaps(time, time));
-            ensure!(inside.all(|time| self.has_ever(time, true)), "two runs are listed as one: {id:?}, {shown:?}");
-            let seen = || for_values.facts.iter().map(|it| it.1.logged.reading);
-            let within = || seen().filter(|it| (shown.start..=end.unwrap_or(Time::MAX)).contains(&it.time));
-            let has_had = [shown.extremes.min, shown.extremes.max].map(|value| within().any(|it| it.value == value));
-            ensure!(has_had == [true; 2], "an excursion's extremes are wrong: {id:?}, {shown:?}");
         }
         Ok(())
     }
 
-    /// Whether the reading of this time has ever given this verdict, after any of those that have come just before it.
-    fn has_ever(&self, time: Time, holds: bool) -> bool {
-        let Some(place) = self.place_of(time) else { return false };
-        let (own, fact) = self.facts[place];
-        let later = self.facts[..place].iter().rev().take_while(|it| it.0 > own).map(|it| Some(it.1.logged.reading));
-        later.chain([fact.previous]).any(|previous| self.holds(fact.logged.reading, previous) == holds)
+    fn has_a_gap(&self) -> bool {
+        self.facts.iter().any(|it| Some(it.1.logged.logged_at) <= self.gone_to)
+    }
+
+    /// The time of the reading that ends a run, unless that is under other labels which the rule reads.
+    fn end_of(&self, run: &Range<usize>) -> Option<Time> {
+        let [last, next] = [run.end - 1, run.end].map(|place| self.facts.get(place).map(|it| it.1.logged.reading));
+        next.filter(|&next| last.is_some_and(|last| self.is_alike(last, next))).map(|it| it.time)
+    }
+
+    fn has_bounds_of(&self, shown: &Shown, run: &Range<usize>) -> bool {
+        let own = || self.facts[run.clone()].iter().map(|it| it.1.logged);
+        // A rule looks back for a day.
+        let last_before =
+            own().rfind(|it| Some(it.logged_at) <= self.since).map_or(Time::MIN, |it| it.reading.time - DAY);
+        let mut starts = own().enumerate().take_while(|(place, it)| *place == 0 || it.reading.time <= last_before);
+        shown.withdrawn.is_none()
+            && starts.any(|it| it.1.reading.time == shown.start)
+            && shown.end.filter(|_| !shown.is_cut) == self.end_of(run)
+    }
+
+    /// What is wrong with an excursion, as the run that has this `anchor`.
+    fn judge(&self, anchor: Time, shown: &Shown, is_own_rule: bool) -> Result<(), &'static str> {
+        let (readings, place) = (self.readings(), self.place_of(anchor));
+        let run = self.runs(&readings).into_iter().find(|run| place.is_some_and(|place| run.contains(&place)));
+        let run = run.ok_or("an excursion is not withdrawn")?;
+        let own = &readings[run.clone()];
+        let lasts_to = match self.end_of(&run) {
+            end if has_had_a_period(self.sensors, own[0].sensor.into()) => end.unwrap_or(Time::MAX),
+            _ => own[own.len() - 1].time,
+        };
+        let values = || own.iter().filter(|it| it.time >= shown.start).map(|it| it.value);
+        let (min, max) = (shown.extremes.min, shown.extremes.max);
+        let is_within = own.iter().any(|it| it.time == shown.start)
+            && shown.end.is_none_or(|end| shown.is_cut || Some(end) == self.end_of(&run));
+        let are_extremes_right = match shown.end.filter(|_| !shown.is_cut) {
+            _ if shown.has_only_bounds => self.has_a_gap(),
+            Some(_) if !self.has_a_gap() => (values().min(), values().max()) == (Some(min), Some(max)),
+            _ => [min, max].iter().all(|value| values().any(|it| it == *value)),
+        };
+        if !(self.has_bounds_of(shown, &run) || self.has_a_gap() && is_within) {
+            Err("an excursion begins or ends wrongly")
+        } else if is_own_rule && lasts_to - own[0].time < self.rule.held_for && !shown.has_only_bounds {
+            Err("an excursion is too short")
+        } else {
+            are_extremes_right.then_some(()).ok_or("an excursion's extremes are wrong")
+        }
     }
 
     /// Whether a true run must be listed by now.
-    fn is_due(&self, run: &std::ops::Range<usize>) -> bool {
+    fn is_due(&self, run: &Range<usize>) -> bool {
         if self.ended_at.is_some_and(|end| self.facts[run.clone()].iter().all(|it| it.1.logged.at > end)) {
             return false;
         }
@@ -172,16 +242,14 @@ impl Runs<'_> {
             && profiles.iter().all(|it| it.1.period.is_some());
         let by_period = ender.filter(|it| has_period && is_new(it) && it.reading.sensor == first.sensor);
         let last = by_period.map(|it| it.reading).or(new.next_back()).unwrap_or(first);
-        let came_in_order = || self.facts[run.start.saturating_sub(1)..run.end].iter().all(|it| it.1.next.is_none());
-        last.time - first.time >= self.rule.held_for && (ender.is_some() || self.is_over || came_in_order())
+        last.time - first.time >= self.rule.held_for
     }
 
     /// Whether the reading of this time was in a run that counted, after any record of the log. With a period, time alone can make one count.
     fn was_excursion_at(&self, time: Time) -> bool {
         let Some((own, fact)) = self.place_of(time).map(|place| self.facts[place]) else { return false };
-        let name = &self.sensor(fact.logged.reading).name;
-        let mut profiles = self.sensors.iter().filter(|it| it.name == *name).flat_map(|it| &it.profiles);
-        let least = if profiles.any(|it| it.1.period.is_some()) { 0 } else { self.rule.held_for };
+        let least =
+            if has_had_a_period(self.sensors, fact.logged.reading.sensor.into()) { 0 } else { self.rule.held_for };
         let mut ends = Vec::from_iter(self.facts.iter().map(|it| it.0).filter(|&index| index >= own));
         ends.sort_unstable();
         ends.rotate_right(1); // Most are true runs still.
@@ -198,12 +266,19 @@ impl Runs<'_> {
 mod tests {
     use std::cmp::Ordering;
 
+    use tiertrack_query::{Extremes, RunEnd, Withdrawal};
+
     use super::*;
     use crate::question::Condition;
     use crate::roster::Roster;
 
     fn listing(listed: &[(Time, Time)]) -> Listing {
-        let shown = |start, end| Shown { start, end: Some(end), is_cut: false, extremes: Extremes::of(1000) };
+        let shown = |start, end| match start == end {
+            true => {
+                Shown { start, end: Some(end), withdrawn: Some(Withdrawal { joined_to: None }), ..Shown::default() }
+            }
+            false => Shown::of_run(start, RunEnd::At(end), Extremes::of(1000)),
+        };
         listed.iter().map(|it| ((0, 1000 * it.0), shown(1000 * it.0, 1000 * it.1))).collect()
     }
 
@@ -226,24 +301,35 @@ mod tests {
         let mut facts = Vec::from_iter(facts.iter().enumerate());
         facts.sort_by_key(|it| it.1.logged.reading.time);
         let is_over = listed.values().any(|it| it.is_cut);
-        let runs =
-            Runs { rule: &rule, sensors: &roster.depots[0].sensors, facts, since: None, ended_at: None, is_over };
+        let runs = Runs {
+            rule: &rule,
+            sensors: &roster.depots[0].sensors,
+            facts,
+            since: None,
+            ended_at: None,
+            is_over,
+            gone_to: None,
+        };
         let verdict = runs.check(&listed, &Listing::new(), &[], (Heirs::default(), &runs));
         verdict.err().map(|error| error.to_string().split(':').next().unwrap().to_owned())
     }
 
     #[test]
-    fn a_late_reading_adds_or_widens_and_never_splits() {
+    fn the_list_is_the_true_runs_and_what_is_withdrawn() {
         assert_eq!(judge(&[-30, 20, 10], &[]).unwrap(), "a true run is not listed");
-        assert_eq!(judge(&[10, 20, -30, -15], &[(10, 30)]), None);
-        assert_eq!(judge(&[20, 30, -40, 5], &[(20, 40)]), None);
-        assert_eq!(judge(&[20, 30, -40, 5, 15], &[(5, 20), (20, 40)]).unwrap(), "a true run is listed twice");
-        assert_eq!(judge(&[20, 30, -40, 5], &[(5, 40), (20, 40)]).unwrap(), "two excursions overlap");
+        assert_eq!(judge(&[10, 20, -30, -15], &[(10, 10)]), None);
+        assert_eq!(judge(&[10, 20, -30, -15], &[(10, 30)]).unwrap(), "an excursion begins or ends wrongly");
+        assert_eq!(judge(&[10, 20, -30, -15], &[(10, 15)]).unwrap(), "an excursion is too short");
+        assert_eq!(judge(&[20, 30, -40, 5], &[(5, 40)]), None);
+        assert_eq!(judge(&[20, 30, -40, 5], &[(20, 40)]).unwrap(), "a true run is not listed");
+        assert_eq!(judge(&[20, 30, -40, 5], &[(5, 5)]).unwrap(), "a true run is not listed");
+        assert_eq!(judge(&[20, 30, -40, 5], &[(5, 40), (20, 40)]).unwrap(), "a true run is listed twice");
+        assert_eq!(judge(&[10, 20, 40, 50, -60, -30], &[(10, 60)]).unwrap(), "a true run is not listed");
     }
 
     #[test]
-    fn a_run_that_was_split_before_it_was_long_enough_is_no_excursion() {
-        assert_eq!(judge(&[10, -30, -15, 20], &[(10, 30)]).unwrap(), "an excursion is listed that did not happen");
+    fn a_run_that_was_split_before_it_was_long_enough_was_never_an_excursion() {
+        assert_eq!(judge(&[10, -30, -15, 20], &[(10, 10)]).unwrap(), "an excursion is listed that did not happen");
     }
 
     #[test]
@@ -255,15 +341,16 @@ mod tests {
     }
 
     #[test]
-    fn an_excursion_ends_at_a_reading_that_has_failed() {
-        assert_eq!(judge(&[10, 20, 30, -40, 15], &[(10, 30)]).unwrap(), "an excursion ends wrongly");
-        assert_eq!(judge(&[10, 20, -30, 40, -60, 50], &[(10, 60)]).unwrap(), "two runs are listed as one");
+    fn extremes_are_those_of_the_true_run() {
+        let mut listed = listing(&[(10, 30)]);
+        listed.values_mut().for_each(|it| it.extremes.max = 2000);
+        assert_eq!(judge_listing(&[10, 20, -30, 15], listed).unwrap(), "an excursion's extremes are wrong");
     }
 
     #[test]
-    fn an_excursion_may_only_grow() {
+    fn an_excursion_is_never_removed() {
         let verdicts =
-            [&[(10, 40)][..], &[(10, 20)], &[]].map(|now| check_growth(&listing(&[(10, 30)]), &listing(now)).is_ok());
-        assert_eq!(verdicts, [true, false, false]);
+            [&[(10, 20)][..], &[(10, 10)], &[]].map(|now| check_ids(&listing(&[(10, 30)]), &listing(now)).is_ok());
+        assert_eq!(verdicts, [true, true, false]);
     }
 }

@@ -24,6 +24,10 @@ impl Ruling {
         let is_long = last.reading.time - first.reading.time >= self.rule.held_for;
         let verdict = match run.has_stood {
             _ if run.ended_at.is_some_and(|at| Some(at) <= self.since) => Some(false),
+            // "A run that has ended uncut is judged by its own times alone."
+            _ if run.end.is_some_and(|(end, is_cut)| !is_cut && end - first.reading.time < self.rule.held_for) => {
+                Some(false)
+            }
             _ if is_long && Some(last.logged_at) > self.since => Some(true),
             // A logger's goes on until an upload ends it.
             _ if is_long && uploads.contains(&true) && run.has_outlasted_since != Some(false) => {

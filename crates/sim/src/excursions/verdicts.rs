@@ -59,7 +59,7 @@ impl Ruling {
         let (trail, entry) = (&self.trails[depot], &scene.roster.depots[depot]);
         let (sensors, stays) = (self.spells(entry), &scene.truths[depot].stays);
         let came_in_order = |no| stays.iter().all(|it| it.came_in_order || it.first_number != entry.first_of_stay(no));
-        listed.retain(|id, _| came_in_order(id.0));
+        listed.retain(|id, it| came_in_order(id.0) && it.withdrawn.is_none());
         for run in trail.ended.iter().chain(trail.running.values()) {
             let (first, last) = (run.readings[0].reading, run.readings[run.readings.len() - 1].reading);
             let (spell, stay) = (self.spell_of(entry, first.sensor.into()), entry.first_of_stay(first.sensor.into()));
@@ -77,7 +77,7 @@ impl Ruling {
                 && twins
                     .range((stay, 0)..=(stay, last.time))
                     .flat_map(|it| it.1)
-                    .all(|it| it.end.is_some_and(|end| end <= first.time))
+                    .all(|it| it.withdrawn.is_some() || it.ends_by(first.time))
             {
                 let newer = run.readings.iter().find(|it| Some(it.logged_at) > self.since);
                 let is_plain = newer.is_some_and(|it| last.time - it.reading.time >= self.rule.held_for);
@@ -114,8 +114,11 @@ impl Ruling {
                     && stay.by_time.binary_search_by_key(&start, |&it| truth.facts[it].logged.reading.time).is_ok()
             };
             let own = Listing::from_iter(listed.iter().filter(|it| is_its(it.0)).map(|(&id, &it)| (id, it)));
-            disorder::check_growth(before, &own)?;
-            if !stay.came_in_order {
+            disorder::check_ids(before, &own)?;
+            if stay.came_in_order {
+                disorder::check_in_order(before, &own, &entry.sensors)?;
+                listed.retain(|id, it| it.withdrawn.is_none() || !own.contains_key(id));
+            } else {
                 disordered.push((stay.first_number, stay.breaks));
                 listed.retain(|id, _| !own.contains_key(id));
                 let mut numbers = (0..entry.sensors.len()).filter(|&no| entry.first_of_stay(no) == stay.first_number);
@@ -134,7 +137,8 @@ impl Ruling {
                     let facts = all.iter().copied().filter(|it| is_under_it(it.1)).collect();
                     let since = if is_promised { self.since.max(over_at[&stay.first_number]) } else { Some(Time::MAX) };
                     let ended_at = trail.end.map(|end| end.surely_at());
-                    let runs = Runs { rule: &self.rule, sensors: &entry.sensors, facts, since, ended_at, is_over };
+                    let (rule, sensors, gone_to) = (&self.rule, &entry.sensors[..], truth.events.unreadable_to);
+                    let runs = Runs { rule, sensors, facts, since, ended_at, is_over, gone_to };
                     let twins = twins.range((stay.first_number, 0)..=(stay.first_number, Time::MAX));
                     let twins = Vec::from_iter(twins.flat_map(|it| it.1).copied());
                     runs.check(&own, before, &twins, (heirs, &Runs { facts: all, ..runs }))?;
@@ -176,6 +180,7 @@ impl Ruling {
                 .clone()
                 .filter_map(|(_, it)| twins.get(&(stay, it.reading.time)))
                 .flatten()
+                .filter(|it| it.withdrawn.is_none())
                 .map(|it| it.end.map(|end| (end, it.is_cut))),
         );
         let found = starts.into_iter().find_map(|(at, it)| Some((at, listed.remove(&(sensor, it.reading.time))?)));

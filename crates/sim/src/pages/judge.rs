@@ -98,6 +98,7 @@ impl Judge {
         let (it, text) = (record.get(id).expect("it is listed"), text_of(id, state));
         let extent = it.extent(id);
         ensure!(!it.is_explained, "an explained excursion pages: {text}, {extent:?}, at {now}");
+        ensure!(!it.is_withdrawn(), "a withdrawn excursion pages: {text}, {extent:?}, at {now}");
         let is_held = match extent.end {
             None => self.is_held(id, now, state, roster),
             Some(_) => self.last_free((id, extent), now, state, roster).is_none(),
@@ -109,7 +110,9 @@ impl Judge {
     }
 
     pub fn check_none_is_missed(&self, now: Time, state: &State, roster: &Roster) -> Result<()> {
-        for (id, it) in state.excursions().newest_first(None, false).filter(|it| !it.1.is_explained) {
+        for (id, it) in
+            state.excursions().newest_first(None, false).filter(|it| !it.1.is_explained && !it.1.is_withdrawn())
+        {
             let (extent, text) = (it.extent(id), text_of(id, state));
             let Some(free) = self.last_free((id, extent), now, state, roster) else { continue };
             let is_held = |time| self.is_held(id, time, state, roster);

@@ -24,10 +24,12 @@ pub(super) struct Filter {
     pub to: Option<i64>,
     /// Only those that are open, or with `false`, those that have ended.
     pub open: Option<bool>,
-    /// Only those that have been acknowledged, or with `false`, the others.
+    /// Only those that have been acknowledged, or with `false`, the others that are not withdrawn.
     pub acknowledged: Option<bool>,
     /// Only those that are explained, or with `false`, the others.
     pub explained: Option<bool>,
+    /// Only those that late readings have withdrawn, or with `false`, the others.
+    pub withdrawn: Option<bool>,
     /// Only the one with this id.
     pub id: Option<String>,
     sensor: Option<String>,
@@ -65,15 +67,24 @@ pub(crate) struct ListedExcursion {
     pub end: Option<i64>,
     /// It was ended by a lost disk, or by a change to the fleet or the rule.
     pub cut: bool,
+    /// Late readings have shown that it is no run of its own. Its `end` is then its `start`.
+    #[serde(default)]
+    pub withdrawn: bool,
+    /// The id of the excursion that it has proved to be a part of, if it is withdrawn for that reason.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub joined_to: Option<String>,
     /// Values that it has had. They are its extremes once it has ended uncut, and at most 30 s behind before.
     /// They are null for a token that is limited to some sensors, if they may be another's.
     pub min: Option<f64>,
     pub max: Option<f64>,
+    /// If false, those are only bounds: late readings have split it, and its part was too long to read again, or has left the log.
+    #[serde(default = "yes")]
+    pub min_max_exact: bool,
     /// The last of `acknowledgements`.
     pub acknowledged: Option<Acknowledgement>,
     /// Every note, oldest first.
     pub acknowledgements: Vec<Acknowledgement>,
-    /// Given if none of those counts any more, since it has outlasted its explanation or opened again.
+    /// Given if none of those counts any more, since it has outlasted its explanation, or late readings have made it worse.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_new_note: bool,
     /// It lies within a spell of its rule's `unless`, or the grace after that, and so does not page.
@@ -96,11 +107,15 @@ pub(crate) struct ListedExcursion {
     pub listed_at: i64,
 }
 
+fn yes() -> bool {
+    true
+}
+
 impl ListedExcursion {
-    /// With no labels, and no `listed_at`.
+    /// With no labels, no `joined_to` and no `listed_at`.
     pub(super) fn of<'a>(
         id: String,
-        Subject { depot, sensor, rule, extent, is_explained, is_acknowledged }: Subject,
+        subject @ Subject { depot, sensor, rule, extent, is_explained, .. }: Subject,
         limit: Option<Limit>,
         notes: impl Iterator<Item = &'a Acknowledgement>,
     ) -> ListedExcursion {
@@ -114,10 +129,13 @@ impl ListedExcursion {
             start: extent.start,
             end: extent.end,
             cut: extent.is_cut,
+            withdrawn: extent.withdrawn.is_some(),
+            joined_to: None,
+            min_max_exact: !extent.has_only_bounds,
             min: Some(units(extent.extremes.min)),
             max: Some(units(extent.extremes.max)),
             acknowledged: acknowledgements.last().cloned(),
-            needs_new_note: !(is_acknowledged || is_explained || acknowledgements.is_empty()),
+            needs_new_note: subject.is_waiting() && !acknowledgements.is_empty(),
             acknowledgements,
             explained: is_explained,
             explained_until: extent.explained_until,
@@ -185,7 +203,18 @@ pub(super) struct Subject<'a> {
     pub is_acknowledged: bool,
 }
 
+impl Subject<'_> {
+    fn is_waiting(self) -> bool {
+        !self.is_acknowledged && !self.is_explained && self.extent.withdrawn.is_none()
+    }
+}
+
 impl Filter {
+    /// Whether it admits only those that wait for a note.
+    pub fn wants_only_waiting(&self) -> bool {
+        (self.acknowledged, self.explained) == (Some(false), Some(false)) && self.withdrawn != Some(true)
+    }
+
     /// The id of the last on the page before, and the start that it had then. Late readings may have moved that since.
     pub fn after(&self) -> Result<Option<(&str, Time)>, ApiError> {
         let Some(after) = self.after.as_deref() else { return Ok(None) };
@@ -198,11 +227,13 @@ impl Filter {
     /// By all but `id` and `after`.
     pub fn admits(&self, it: Subject) -> bool {
         let is_named = |wanted: &Option<String>, name: &str| wanted.as_ref().is_none_or(|wanted| wanted == name);
+        let withdrawn = self.withdrawn.or(self.acknowledged.filter(|&it| !it));
         it.extent.end.zip(self.from).is_none_or(|(end, from)| end >= from)
             && self.to.is_none_or(|to| it.extent.start <= to)
             && self.open.is_none_or(|open| open == it.extent.end.is_none())
             && self.acknowledged.is_none_or(|wanted| wanted == it.is_acknowledged)
             && self.explained.is_none_or(|wanted| wanted == it.is_explained)
+            && withdrawn.is_none_or(|wanted| wanted == it.extent.withdrawn.is_some())
             && is_named(&self.depot, it.depot)
             && is_named(&self.sensor, it.sensor)
             && is_named(&self.rule, &it.rule.name)
@@ -224,7 +255,7 @@ impl Filter {
     }
 }
 
-/// One that is explained needs no acknowledgement.
+/// One that is explained or withdrawn needs no acknowledgement.
 #[derive(Default, Serialize, ToSchema)]
 pub(super) struct ExcursionCounts {
     open: usize,
@@ -239,7 +270,7 @@ impl<'a> FromIterator<Subject<'a>> for ExcursionCounts {
     fn from_iter<I: IntoIterator<Item = Subject<'a>>>(all: I) -> ExcursionCounts {
         let (mut counts, mut by_rule) = (ExcursionCounts::default(), BTreeMap::<&str, usize>::new());
         for it in all {
-            let waiting = usize::from(!it.is_acknowledged && !it.is_explained);
+            let waiting = usize::from(it.is_waiting());
             if it.extent.end.is_some() {
                 counts.ended_unacknowledged += waiting;
                 continue;

@@ -1,12 +1,10 @@
-//! How a run is merged into the excursions that are listed already. The roots and a depot's own list both do that, and must agree.
-//!
-//! A listed excursion may have paged and been acknowledged, so it keeps its id and only ever widens. Where a run joins several, one takes
-//! in all of it, and the others stay as they were but are marked as cut. So the uncut excursions of a sensor under a rule never overlap.
+//! How far an excursion reaches, and how a run that is [found](Stage::Found) widens it. The roots and a depot's own list both do that, and
+//! must agree. Only a [restatement](super::Restatement) can narrow one.
 
 use serde::{Deserialize, Serialize};
 
 use super::{Extremes, RunEnd, Stage};
-use crate::Time;
+use crate::{Limit, RuleId, Time};
 
 /// How far an excursion reaches, in time and in value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +15,17 @@ pub struct Extent {
     pub extremes: Extremes,
     /// The last [`super::Stage::Explained`] of its start, if that explains any of it.
     pub explained_until: Option<Time>,
+    /// Its extremes may be those of a part that was split off.
+    #[serde(default)]
+    pub has_only_bounds: bool,
+    pub withdrawn: Option<Withdrawal>,
+}
+
+/// Late readings have shown that an excursion is no run of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withdrawal {
+    /// The rule and the anchor of its sensor's excursion that it is a part of, if it is.
+    pub joined_to: Option<(RuleId, Time)>,
 }
 
 impl RunEnd {
@@ -34,12 +43,34 @@ impl RunEnd {
 impl Extent {
     pub fn of_run(start: Time, end: RunEnd, extremes: Extremes) -> Extent {
         let is_cut = end.ending().is_some_and(|it| it.1);
-        Extent { start, end: end.time(), is_cut, extremes, explained_until: None }
+        Extent { start, end: end.time(), is_cut, extremes, ..Extent::default() }
     }
 
     /// Whether it has any time from `from` and before `limit`.
     pub fn overlaps(self, from: Time, limit: Time) -> bool {
-        self.start < limit && from < self.end.map_or(Time::MAX, |end| end.max(self.start + 1))
+        self.withdrawn.is_none() && self.start < limit && from < self.limit()
+    }
+
+    /// The first time after it.
+    pub fn limit(self) -> Time {
+        self.end.map_or(Time::MAX, |end| end.max(self.start + 1))
+    }
+
+    /// Whether it was over or withdrawn, and is now listed or open again.
+    pub fn has_come_back_from(self, old: Extent) -> bool {
+        self.withdrawn.is_none() && (old.withdrawn.is_some() || old.end.is_some() && self.end.is_none())
+    }
+
+    /// Whether it has become longer, or further past its `limit`, after it had ended.
+    pub fn is_worse_than(self, old: Extent, limit: Option<Limit>) -> bool {
+        let Some((end, old_end)) = self.end.zip(old.end).filter(|_| self.withdrawn.is_none()) else { return false };
+        let (is_higher, is_lower) = (self.extremes.max > old.extremes.max, self.extremes.min < old.extremes.min);
+        end - self.start > old_end - old.start
+            || match limit {
+                Some(Limit { is_upper: true, value }) if self.extremes.min >= value => is_higher,
+                Some(Limit { is_upper: false, value }) if self.extremes.max <= value => is_lower,
+                _ => is_higher || is_lower,
+            }
     }
 
     pub fn ends_by(self, time: Time) -> bool {
@@ -64,6 +95,7 @@ impl Extent {
     }
 
     /// Has one of the excursions that this run has `overlapped`, in the order of their ids, take it in. Returns whether any could.
+    /// Any others are marked as cut.
     pub fn merge_into(self, overlapped: &mut [Extent]) -> bool {
         let uncut = Vec::from_iter(overlapped.iter().copied().enumerate().filter(|it| !it.1.is_cut));
         // One that is open goes on, since its alert is firing.

@@ -3,12 +3,11 @@
 //! A run is an excursion as soon as the part that has been read is long enough, and the root can move its start later. So this follows
 //! the rules forward from the first `since`, in step with the reports, and takes in what the look back has found so far.
 //!
-//! Nothing of it is saved. Each session tells of it all again, and so does the look back when it ends: see [`as_repeatable`].
+//! Nothing of it is saved. Each session tells of it all again, and so does the look back when it ends: see [`super::as_repeatable`].
 
-use std::collections::BTreeMap;
 use std::io;
 
-use super::{Events, ExcursionEvent, ExcursionFinder, Run, RunEnd, RunSearch, Stage};
+use super::{Events, ExcursionEvent, ExcursionFinder, Run, RunSearch};
 use crate::{Evaluator, Floor, Layout, Log, LookBack, Time, Version};
 
 /// As many as a step of a catch-up reads.
@@ -94,47 +93,4 @@ impl ExcursionFinder {
             };
         }
     }
-}
-
-/// Rewrites events so that the root may have had any of them already, with later starts: each run is [found](Stage::Found) whole, and
-/// so merges only with itself. `track` names the run that an event is of.
-pub fn as_repeatable<K: Ord>(events: Vec<ExcursionEvent>, track: impl Fn(&ExcursionEvent) -> K) -> Vec<ExcursionEvent> {
-    let (mut list, mut open) = (Vec::<ExcursionEvent>::new(), BTreeMap::<K, Vec<usize>>::new());
-    let lasts = BTreeMap::from_iter(events.iter().map(&track).zip(0..));
-    for (mut event, no) in events.into_iter().zip(0_usize..) {
-        let (places, is_continuing) = (open.entry(track(&event)).or_default(), event.stage == Stage::Continuing);
-        let end = match event.stage {
-            Stage::Confirmed(start) | Stage::Found { start, end: RunEnd::Open } => {
-                event.stage = Stage::Found { start, end: RunEnd::Open };
-                places.push(list.len());
-                None
-            }
-            Stage::Ended(time) => Some(RunEnd::At(time)),
-            Stage::Cut(time) => Some(RunEnd::Cut(time)),
-            Stage::Continuing
-            | Stage::Found { .. }
-            | Stage::Explained { .. }
-            | Stage::ExplainedAtMost { .. }
-            | Stage::UploadedTo(_) => None,
-        };
-        if let Some(&place) = places.first().filter(|_| is_continuing || end.is_some()) {
-            list[place].extremes =
-                list[place].extremes.into_iter().chain(event.extremes).reduce(super::Extremes::merge);
-            if is_continuing {
-                continue;
-            }
-        }
-        if let Some(end) = end {
-            for place in places.drain(..) {
-                if let Stage::Found { end: open, .. } = &mut list[place].stage {
-                    *open = end;
-                }
-            }
-        }
-        // It names no reading, so the root would take it for news of whichever run it has open.
-        if !is_continuing || lasts[&track(&event)] == no {
-            list.push(event);
-        }
-    }
-    list
 }

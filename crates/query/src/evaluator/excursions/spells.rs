@@ -39,7 +39,7 @@ pub fn explain(
     }
     let mut starts = BTreeMap::<_, BTreeSet<Time>>::new();
     for event in events {
-        if let Stage::Confirmed(start) | Stage::Found { start, .. } = event.stage {
+        if let Some((start, _)) = event.stage.run() {
             starts.entry((event.rule, event.sensor)).or_default().insert(start);
         }
     }

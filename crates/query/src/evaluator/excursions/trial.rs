@@ -125,7 +125,7 @@ impl RunFinder {
         let pairs = self.events.list.windows(2).filter_map(|pair| {
             let (start, end) = match (pair[0].stage, pair[1].stage) {
                 (Stage::Confirmed(start), Stage::Ended(end)) => (start, Some(end)),
-                (Stage::Confirmed(start), _) => (start, cut),
+                (Stage::Confirmed(start), Stage::Cut(_)) => (start, cut),
                 _ => return None,
             };
             Some(FoundRun { start, end, extremes: pair[1].extremes? })

@@ -4,9 +4,10 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use tiertrack_protocol::Tuning;
+use tiertrack_protocol::notes::GivenNote;
 use tiertrack_query::{
-    Batch, Catalog, Evaluator, Fleet, FleetDepot, FleetHub, FleetSensor, Floor, Log, MemoryLog, Reading, Record,
-    RuleText,
+    Batch, Catalog, Evaluator, Extent, Fleet, FleetDepot, FleetHub, FleetSensor, Floor, Log, MemoryLog, Reading,
+    Record, RuleText,
 };
 
 use super::*;
@@ -24,6 +25,8 @@ struct Network {
     readings: BTreeMap<Time, Reading>,
     period: &'static str,
     now: Time,
+    /// Those of all its reports.
+    events: Vec<ExcursionEvent>,
 }
 
 fn fleet(line: &str, period: &str) -> Fleet {
@@ -45,7 +48,7 @@ impl Network {
         let (mut state, log, now) = (State::default(), MemoryLog::new(), T + 1_000_000);
         let evaluator = Evaluator::at(&log, catalog.compiler().layout(0).into(), Floor::NONE, now).unwrap();
         state.apply(Command::Found { catalog: catalog.into(), tuning: Tuning::default(), admin: [0; 32], time: T });
-        Network { state, log, evaluator, readings: BTreeMap::new(), period, now }
+        Network { state, log, evaluator, readings: BTreeMap::new(), period, now, events: Vec::new() }
     }
 
     fn relabel(&mut self, line: &str) {
@@ -76,13 +79,33 @@ impl Network {
         let events = self.evaluator.advance(&self.log, self.now, usize::MAX, u64::MAX).unwrap().excursions;
         let (before, cursor) = (self.state.cursor(0), &mut self.state.depots[0].reported.cursor);
         (cursor.time, cursor.fleet, cursor.version) = (self.now, layout.fleet, layout.version);
+        self.state.ticked_at = Some(self.now);
         self.state.take_excursions(0, before, &events);
+        self.events.extend(events);
     }
 
     fn listed(&self) -> Vec<Listed> {
         let seconds = |time: Time| (time - T) / 1000;
-        let all = self.state.excursions.newest_first(None, false);
+        let all = self.state.excursions.newest_first(None, false).filter(|it| !it.1.is_withdrawn());
         all.map(|(id, it)| (seconds(it.start(id)), it.end.map(seconds), it.is_cut)).collect()
+    }
+
+    /// The excursion whose id has this second.
+    fn at(&self, second: Time) -> (ExcursionId, &Excursion) {
+        self.state.excursions.newest_first(None, false).find(|it| it.0.start == T + 1000 * second).unwrap()
+    }
+
+    fn note(&mut self, second: Time) {
+        let (id, note) = (self.at(second).0, format!("seen at {}", self.now));
+        self.state.acknowledge(&[id], GivenNote { by: "ann".into(), at: self.now + 1, note, seen_at: None });
+    }
+
+    /// The second in the id of each excursion that pages, so many seconds from now.
+    fn paging(&self, after: Time) -> Vec<Time> {
+        let pages = self.state.pages();
+        let owed = pages.owed(self.now + 1000 * after);
+        let firing = owed.filter(|(id, _, page)| page.fires_for(pages.record.get(*id).unwrap()) && !page.is_taken);
+        firing.map(|it| (it.0.start - T) / 1000).collect()
     }
 
     /// By own times alone: the readings of each run that is an excursion, and the time of the one that ends it.
@@ -112,32 +135,37 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
     #[test]
-    fn each_true_run_lies_in_one_excursion_whatever_the_order(
+    fn the_list_is_the_true_runs_after_each_batch_whatever_the_order(
         (when, held_for, period) in (select(CONDITIONS), select(&[5, 12, 40][..]), select(&["", "1m"][..])),
-        batches in vec((readings(4), any::<bool>(), proptest::bool::weighted(0.05)), 1..25),
+        batches in vec((readings(6), any::<bool>(), proptest::bool::weighted(0.05)), 1..25),
     ) {
         let (mut network, reads_label) = (Network::new(when, held_for, period), when.contains("line"));
-        let (mut known, close) = (BTreeMap::<ExcursionId, Excursion>::new(), (vec![(98, 4), (99, 4)], true, false));
+        let (mut known, close) = (BTreeMap::new(), (vec![(98, 4), (99, 4)], true, false));
         for (no, (batch, forgets, is_relabelled)) in batches.into_iter().chain([close]).enumerate() {
             is_relabelled.then(|| network.relabel(&no.to_string()));
             network.send(&batch, forgets);
             let (record, shown) = (&network.state.excursions, network.listed());
-            let listed = BTreeMap::from_iter(record.newest_first(None, false).map(|(id, it)| (id, it.clone())));
-            prop_assert!(shown.is_sorted_by_key(|it| -it.0) && shown.len() == record.count);
-            for (&id, old) in &known {
-                let has_shrunk = listed[&id].start(id) > old.start(id) || listed[&id].end.is_some_and(|end| Some(end) < old.end);
-                prop_assert!(!has_shrunk, "{old:?} in {shown:?}");
-            }
+            let listed = extents(&network.state);
+            prop_assert!(shown.is_sorted_by_key(|it| -it.0) && listed.len() == record.count);
+            prop_assert!(known.keys().all(|id| listed.contains_key(id)));
+            prop_assert!(record.open().eq(listed.iter().filter(|it| it.1.end.is_none()).map(|it| *it.0)));
+            let mut others = BTreeMap::from_iter(listed.values().filter(|it| it.withdrawn.is_none()).map(|it| (it.start, *it)));
+            prop_assert_eq!(others.len(), shown.len());
             for (run, end) in network.true_runs(reads_label) {
-                let (first, last) = (run[0].time, run[run.len() - 1].time);
-                let overlapping = listed.iter().filter(|(id, it)| it.start(**id) <= last && it.end.is_none_or(|end| first < end));
-                let uncut = Vec::from_iter(overlapping.clone().filter(|it| !it.1.is_cut));
-                prop_assert!(overlapping.count() > 0 && uncut.len() <= 1, "{run:?} in {shown:?}");
-                if !reads_label {
-                    let (&id, it) = uncut[0];
-                    prop_assert!(it.start(id) <= first && it.end.is_none_or(|ours| end.is_some_and(|end| end <= ours)));
-                    let is_within = |reading: &Reading| (it.extremes.min..=it.extremes.max).contains(&reading.value);
-                    prop_assert!(it.end.is_none() || run.iter().all(is_within), "{run:?} in {it:?}");
+                let it = others.remove(&run[0].time);
+                prop_assert_eq!(it.map(|it| it.end.filter(|_| !it.is_cut)), Some(end), "{:?} in {:?}", run, shown);
+                let (it, whole) = (it.unwrap(), run.iter().map(|it| Extremes::of(it.value)).reduce(Extremes::merge).unwrap());
+                prop_assert!(it.extremes.merge(whole) == whole && (end.is_none() || it.extremes == whole), "{run:?} in {it:?}");
+                prop_assert!(!it.has_only_bounds);
+            }
+            // With a period, log time can make an excursion of a run that no reading has ended.
+            prop_assert!(others.values().all(|it| !period.is_empty() && (it.is_cut || it.end.is_none())), "{others:?}");
+            for (id, it) in &listed {
+                let holder = listed.iter().find(|it| it.1.overlaps(id.start, id.start + 1)).map(|it| (0, it.0.start));
+                match it.withdrawn {
+                    Some(withdrawal) if !reads_label => prop_assert_eq!(withdrawal.joined_to, holder),
+                    Some(_) => {}
+                    None => prop_assert!(reads_label || holder == Some((0, id.start))),
                 }
             }
             known = listed;
@@ -145,19 +173,30 @@ proptest! {
         prop_assert!(known.values().all(|it| it.end.is_some()), "one never ends: {:?}", network.listed());
     }
 
-    /// The sensor's newest reading came first.
     #[test]
-    fn history_that_comes_in_one_batch_gives_exactly_the_true_runs(
-        (when, held_for) in (select(CONDITIONS), select(&[5, 12, 40][..])),
-        history in readings(60),
+    fn the_list_and_its_ids_do_not_depend_on_restarts_or_on_how_reports_are_joined(
+        (when, held_for, period) in (select(CONDITIONS), select(&[5, 12, 40][..]), select(&["", "1m"][..])),
+        batches in vec((readings(6), any::<bool>()), 1..25),
     ) {
-        let mut network = Network::new(when, held_for, "");
-        network.send(&[(99, 9)], false);
-        network.send(&history, false);
-        let seconds = |time: Time| (time - T) / 1000;
-        let truth = network.true_runs(false).into_iter().rev().map(|(run, end)| (seconds(run[0].time), end.map(seconds), false));
-        prop_assert_eq!(network.listed(), Vec::from_iter(truth));
+        let [mut steady, mut restarted, mut joined] = [(); 3].map(|()| Network::new(when, held_for, period));
+        for (batch, forgets) in batches.into_iter().chain([(vec![(98, 4), (99, 4)], false)]) {
+            steady.send(&batch, false);
+            restarted.send(&batch, forgets);
+        }
+        let before = std::mem::replace(&mut joined.state.depots[0].reported.cursor, steady.state.cursor(0));
+        joined.state.take_excursions(0, before, &steady.events);
+        // One that is withdrawn while it is open keeps the extremes that had been told.
+        let outline = |state| {
+            let brief = |it: Extent| Extent { extremes: it.withdrawn.map_or(it.extremes, |_| Extremes::default()), ..it };
+            Vec::from_iter(extents(state).into_iter().map(|(id, it)| (id, brief(it))))
+        };
+        prop_assert_eq!(outline(&steady.state), outline(&restarted.state));
+        prop_assert_eq!(extents(&steady.state), extents(&joined.state));
     }
+}
+
+fn extents(state: &State) -> BTreeMap<ExcursionId, Extent> {
+    state.excursions.newest_first(None, false).map(|(id, it)| (id, it.extent(id))).collect()
 }
 
 fn one_at_a_time(network: &mut Network, readings: &[(Time, i64)]) {
@@ -173,13 +212,121 @@ fn a_run_that_is_filled_in_at_both_ends_keeps_one_id() {
     assert!(network.state.excursions.get(ExcursionId { start: T + 100_000, depot: 0, sensor: 0, rule: 0 }).is_some());
 }
 
+/// These seconds, at the degrees that `degrees` gives.
+fn batch(seconds: std::ops::Range<Time>, degrees: impl Fn(Time) -> i64) -> Vec<(Time, i64)> {
+    seconds.map(|second| (second, degrees(second))).collect()
+}
+
 #[test]
-fn a_late_reading_that_fails_splits_no_excursion() {
+fn a_backlog_that_pauses_at_a_warm_reading_lists_a_run_that_never_pages_and_is_then_withdrawn() {
+    let (mut network, degrees) =
+        (Network::new("value > 8", 30, "1s"), |at| if (98..101).contains(&at) { 9 } else { 4 });
+    network.send(&[(0, 4), (600, 4)], false);
+    network.send(&batch(1..100, degrees), false);
+    assert_eq!(
+        (network.listed(), network.paging(29), network.paging(30)),
+        (vec![(98, Some(600), false)], vec![], vec![98])
+    );
+    network.send(&batch(100..200, degrees), false);
+    let (id, it) = network.at(98);
+    assert_eq!((it.is_withdrawn(), it.end, it.is_waiting()), (true, Some(id.start), false));
+    assert!(network.state.excursions.notice(id).is_none() && network.state.excursions.unacknowledged() == 0);
+}
+
+#[test]
+fn the_page_of_a_thin_run_waits_only_until_readings_prove_it() {
+    for live in [4, 9] {
+        let mut network = Network::new("value > 8", 30, "1s");
+        network.send(&[(0, 4), (600, live)], false);
+        network.send(&batch(90..100, |_| 9), false);
+        assert_eq!(network.paging(0), [0; 0]);
+        network.send(&batch(100..200, |_| 9), false);
+        assert_eq!(network.paging(0), [90]);
+    }
+}
+
+#[test]
+fn a_thaw_that_is_split_off_a_run_with_a_note_pages() {
     let mut network = Network::new("value > 8", 30, "");
-    one_at_a_time(&mut network, &[(0, 9), (40, 9), (35, 4)]);
-    assert_eq!(network.listed(), [(0, None, false)]);
-    network.send(&[(50, 4)], true);
-    assert_eq!(network.listed(), [(0, Some(50), false)]);
+    let degrees = |at| {
+        if (60..110).contains(&at) {
+            9
+        } else if (300..345).contains(&at) {
+            25
+        } else {
+            4
+        }
+    };
+    network.send(&[(0, 4), (600, 4)], false);
+    network.send(&batch(1..100, degrees), false);
+    network.note(60);
+    (1..6).for_each(|hundreds| network.send(&batch(100 * hundreds..100 * hundreds + 100, degrees), true));
+    assert_eq!(network.listed(), [(300, Some(345), false), (60, Some(110), false)]);
+    assert_eq!((network.paging(0), network.at(60).1.extremes.max), (vec![300], 9000));
+}
+
+#[test]
+fn a_note_stops_counting_if_late_readings_make_its_excursion_longer_or_worse_or_bring_it_back() {
+    let needs_a_note = |when, late: &[(Time, i64)]| {
+        let mut network = Network::new(when, 30, "");
+        network.send(&[(0, 9), (10, 12), (50, 12), (60, 4), (70, 4)], false);
+        let anchor = network.listed()[0].0;
+        network.note(anchor);
+        one_at_a_time(&mut network, late);
+        assert_eq!(network.at(anchor).1.is_waiting(), network.paging(300) == [anchor]);
+        network.at(anchor).1.is_waiting()
+    };
+    assert!(needs_a_note("value > 10", &[(20, 25)]) && needs_a_note("value > 10", &[(5, 12)]));
+    assert!(!needs_a_note("value > 10", &[(20, 11)]) && !needs_a_note("value > 10", &[(55, 4)]));
+    assert!(!needs_a_note("previous > 8", &[(5, 4)]) && needs_a_note("previous > 8", &[(5, 4), (6, 9)]));
+}
+
+#[test]
+fn of_two_that_are_joined_one_is_withdrawn_and_a_note_on_the_other_stops_counting() {
+    let mut network = Network::new("previous > 8", 30, "");
+    network.send(&[(0, 9), (10, 9), (50, 4), (60, 9), (70, 9), (100, 9)], false);
+    network.note(70);
+    network.send(&[(55, 9), (51, 9)], false);
+    assert_eq!(network.listed(), [(55, None, false), (10, Some(51), false)]);
+
+    let mut network = Network::new("value > 8 OR previous > 20", 30, "");
+    network.send(&[(0, 9), (40, 9), (50, 4), (60, 9), (100, 9)], false);
+    network.note(60);
+    network.send(&[(45, 21)], false);
+    let [(joined, _), (whole, it)] = [network.at(0), network.at(60)];
+    assert_eq!((network.listed(), it.is_waiting(), network.paging(0)), (vec![(0, None, false)], true, vec![60]));
+    assert_eq!(network.state.excursions.joined_to(joined, |_| true), Some(whole));
+}
+
+#[test]
+fn a_value_that_stood_only_while_its_end_was_held_up_is_withdrawn() {
+    let mut network = Network::new("value > 8", 5, "1m");
+    one_at_a_time(&mut network, &[(0, 9), (0, 9), (0, 9)]);
+    assert_eq!((network.listed(), network.paging(0)), (vec![(0, None, false)], vec![0]));
+    network.send(&[(2, 4)], true);
+    assert_eq!((network.listed(), network.paging(0)), (vec![], vec![]));
+    assert!(network.state.excursions.notice(network.at(0).0).is_some_and(|it| it.ended_at.is_some()));
+}
+
+#[test]
+fn a_part_that_is_too_long_to_read_again_has_only_bounds() {
+    let mut network = Network::new("value > 8", 30, "");
+    network.now += 300_000_000;
+    network.send(&Vec::from_iter((0..100_200).map(|no| (2 * no, if no == 7 { 30 } else { 9 }))), false);
+    network.send(&[(101, 4)], false);
+    assert_eq!(network.listed(), [(102, None, false), (0, Some(101), false)]);
+    let outline = |(id, it): (ExcursionId, &Excursion)| (it.extremes.max, it.extent(id).has_only_bounds);
+    assert_eq!([0, 102].map(|anchor| outline(network.at(anchor))), [(30_000, false), (30_000, true)]);
+}
+
+#[test]
+fn a_split_beside_log_that_is_gone_keeps_what_was_listed_beyond_that() {
+    let mut network = Network::new("value > 8", 5, "");
+    one_at_a_time(&mut network, &[(0, 30), (10, 9), (20, 9), (30, 9), (40, 9), (50, 9), (60, 4)]);
+    network.log.trim(network.now - 4 * 4000).unwrap();
+    network.send(&[(35, 4)], false);
+    assert_eq!(network.listed(), [(40, Some(60), false), (0, Some(35), false)]);
+    assert_eq!([0, 40].map(|anchor| network.at(anchor).1.extremes.max), [30_000, 9000]);
 }
 
 #[test]
@@ -197,16 +344,10 @@ fn a_relabel_cuts_a_run_only_if_the_rule_reads_the_changed_label() {
 
 /// The last reading confirms a run, then fails for its new `previous`, and then passes again.
 #[test]
-fn a_run_that_begins_where_an_ended_one_was_first_listed_opens_that_again() {
+fn a_run_that_has_the_first_reading_of_one_that_was_withdrawn_brings_that_back() {
     let mut network = Network::new("previous > 8", 5, "1m");
-    network.send(&[(0, 9), (87, 9)], false);
-    network.send(&[], false);
-    one_at_a_time(&mut network, &[(1, 9), (19, 4), (20, 9)]);
-    assert_eq!(network.listed(), [(1, None, false)]);
-
-    let mut network = Network::new("previous > 8", 5, "1m");
-    for batch in [&[(11, 4), (23, 9), (82, 9)][..], &[(0, 9)], &[(12, 9)], &[(13, 9), (66, 4)], &[(67, 9)]] {
-        network.send(batch, false);
-    }
-    assert_eq!(network.listed(), [(23, Some(82), true), (11, None, false)]);
+    one_at_a_time(&mut network, &[(0, 9), (87, 9), (87, 9), (87, 9), (19, 4)]);
+    assert!(network.at(87).1.is_withdrawn());
+    network.send(&[(20, 9)], false);
+    assert_eq!((network.listed()[0], network.at(87).1.is_waiting()), ((87, None, false), true));
 }

@@ -4,7 +4,7 @@
 //! listed if its own times confirm it before the rule ended, unless some version of the rule has it already. It is never open: one
 //! whose end is not known is cut where the rule ended.
 
-use tiertrack_query::{DepotId, ExcursionEvent, Extent, Extremes, RunEnd, Stage, Time, as_repeatable};
+use tiertrack_query::{DepotId, ExcursionEvent, Extent, Extremes, RunEnd, RunProof, Stage, Time, as_repeatable};
 
 use super::merging::Run;
 use super::{ExcursionId, Report};
@@ -28,8 +28,14 @@ impl State {
                     && rule.terms.ended_after_arrival(first(event), &entry.stays, &entry.sensors)
             })
         };
-        let belated = events.iter().copied().filter(|it| !self.is_as_release_0_4 && is_belated(it)).collect();
-        for event in as_repeatable(belated, |event| (event.rule, first(event))) {
+        let as_found = |event: ExcursionEvent| match event.stage {
+            Stage::Run { start, end, proof: RunProof::Sure | RunProof::Thin } => {
+                ExcursionEvent { stage: Stage::Found { start, end }, ..event }
+            }
+            _ => event,
+        };
+        let belated = events.iter().copied().filter(|it| !self.is_as_release_0_4 && is_belated(it)).map(as_found);
+        for event in as_repeatable(belated.collect(), |event| (event.rule, first(event))) {
             self.take_belated_event(report, event);
         }
     }

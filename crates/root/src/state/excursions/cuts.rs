@@ -109,7 +109,7 @@ impl State {
         };
         // The run that is open is the last that began, so that event goes first.
         let mut outlasting = Vec::from_iter(events.iter().rev().filter(outlasts));
-        outlasting.sort_by_key(|it| !matches!(it.stage, Stage::Confirmed(_) | Stage::Found { .. }));
+        outlasting.sort_by_key(|it| it.stage.run().is_none());
         let mut is_news = false;
         for event in outlasting {
             let Some(&start) = self.excursions.open.get(&(depot, event.sensor, event.rule)) else { continue };

@@ -21,7 +21,9 @@ impl ExcursionRecord {
     /// however either is worded.
     pub(super) fn note_conditions(&mut self, catalog: &Catalog) {
         self.conditions.retain(|id, _| self.rules.contains_key(id) || catalog.rules.get(*id).is_some());
+        self.lengths.retain(|id, _| self.conditions.contains_key(id));
         for (id, rule) in catalog.rules.all() {
+            self.lengths.insert(id, rule.terms.held_for);
             if !self.conditions.contains_key(&id) {
                 let mut alike = catalog.rules.all().filter(|it| it.1.name == rule.name && it.1.has_the_runs_of(rule));
                 let digest = alike.find_map(|it| self.conditions.get(&it.0).copied());

@@ -1,6 +1,6 @@
 //! Applies one of a depot's events to the record.
 
-use tiertrack_query::{ExcursionEvent, Extremes, RunEnd, SensorNo, Stage, Time};
+use tiertrack_query::{ExcursionEvent, Extremes, Restatement, RunEnd, SensorNo, Stage, Time};
 
 use super::merging::Run;
 use super::{ExcursionId, Report};
@@ -8,6 +8,35 @@ use crate::State;
 use crate::state::overlaps::{EndedRepeat, Repeat};
 
 impl State {
+    /// What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
+    pub(super) fn is_due(&self, Report { depot, before, relabels }: Report, event: &ExcursionEvent) -> bool {
+        let Some(rule) = self.catalog.rules.get(event.rule) else { return false };
+        let was_over = before.is_past_end_of(rule.terms) || self.timed_ends.is_past(depot, event);
+        let (entry, at) = (&self.catalog.depots[depot as usize], event.at);
+        let last =
+            self.under_last_number(ExcursionId { start: at, depot, sensor: event.sensor, rule: event.rule }, relabels);
+        let has_ended = entry.ended.get(&last.sensor).is_some_and(|&ended| ended < at);
+        // Another disk may have heard of a retirement before this one did, and what this one then logged is no repeat.
+        let is_news = at > before.time;
+        let is_looked_back_to = self.retirement_under_new_rule(last, before) >= Some(at);
+        let is_retired = entry.sensors[usize::from(last.sensor)].is_retired_by(before.fleet);
+        !was_over && (is_news || !has_ended && (!is_retired || is_looked_back_to))
+    }
+
+    /// For a run that has its sensor's newest reading at the log time `at`. It is cut if the sensor has been retired.
+    pub(super) fn end_of_open_run(
+        &self,
+        Report { depot, before, relabels }: Report,
+        id: ExcursionId,
+        at: Time,
+    ) -> RunEnd {
+        let last = self.under_last_number(id, relabels).sensor;
+        if !self.catalog.depots[depot as usize].sensors[usize::from(last)].is_retired_by(before.fleet) {
+            return RunEnd::Open;
+        }
+        RunEnd::Cut(self.or_by_rule(id, self.excursions.retired_at.get(&(depot, last)).map_or(at, |&it| it)))
+    }
+
     pub(super) fn take_event(&mut self, report: Report, event: ExcursionEvent, ended_repeats: &mut Vec<EndedRepeat>) {
         let Report { depot, before, relabels } = report;
         self.cut_before_later_run(report, event);
@@ -21,28 +50,18 @@ impl State {
             return self.take_explanation(report, event, ended_repeats);
         } else if let Stage::UploadedTo(time) = stage {
             return self.take_upload(report, event, time);
-        }
-        // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
-        let was_over = before.is_past_end_of(rule.terms) || self.timed_ends.is_past(depot, &event);
-        let entry = &self.catalog.depots[depot as usize];
-        let id = ExcursionId { start: at, depot, sensor, rule: rule_id };
-        let (numbers, last) = (self.run_numbers(&id, relabels), self.under_last_number(id, relabels));
-        let has_ended = entry.ended.get(&last.sensor).is_some_and(|&ended| ended < at);
-        // Another disk may have heard of a retirement before this one did, and what this one then logged is no repeat.
-        let is_news = at > before.time;
-        let is_looked_back_to = self.retirement_under_new_rule(last, before) >= Some(at);
-        let is_retired = entry.sensors[usize::from(last.sensor)].is_retired_by(before.fleet);
-        if was_over || !is_news && (has_ended || is_retired && !is_looked_back_to) {
+        } else if !self.is_due(report, &event) {
             return;
         }
+        let id = ExcursionId { start: at, depot, sensor, rule: rule_id };
+        let (numbers, is_news) = (self.run_numbers(&id, relabels), at > before.time);
         // A look back also tells of runs that came in order, and from any of their readings.
         let may_be_late = is_news && rule.terms.born <= before.looked_back() && !self.is_as_release_0_4;
         let held_for = rule.terms.held_for;
         let found = match stage {
             Stage::Confirmed(start) => Some((start, RunEnd::Open)),
-            Stage::Found { start, end: RunEnd::Open } if is_retired => {
-                let end = self.excursions.retired_at.get(&(depot, last.sensor)).map_or(at, |&it| it);
-                Some((start, RunEnd::Cut(self.or_by_rule(ExcursionId { start, ..id }, end))))
+            Stage::Found { start, end: RunEnd::Open } => {
+                Some((start, self.end_of_open_run(report, ExcursionId { start, ..id }, at)))
             }
             Stage::Found { start, end } => Some((start, end)),
             _ => None,
@@ -75,23 +94,26 @@ impl State {
             };
             ended_repeats.extract_if(.., has_part).for_each(|repeat| self.list_unless_repeat(repeat));
             // Its id is taken if its first reading once began an excursion, and then came to end that one. The two are joined.
-            let is_taken = self.excursions.get(run.id).is_some_and(|it| it.extent(run.id).ends_by(run.id.start));
+            let is_taken = self
+                .excursions
+                .get(run.id)
+                .is_some_and(|it| !it.is_withdrawn() && it.extent(run.id).ends_by(run.id.start));
             let start = run.id.start - Time::from(is_taken);
             let reach = Run { id: ExcursionId { start, ..run.id }, ..run };
             let overlapped = self.excursions.overlapping(reach, run.end.limit());
+            let holds = |(_, it): (_, &super::Excursion)| it.is_withdrawn();
+            if overlapped.is_empty() && self.excursions.anchored_in(run, run.id.start..run.end.limit()).any(holds) {
+                return self.take_restatement(report, Restatement::of_one_run(event, start, run.end), ended_repeats);
+            }
             self.excursions.cut_around(run, relabels.stay(&sensor));
             match (self.merge_run(run, &overlapped), run.end.ending()) {
                 (true, _) if may_be_late => self.excursions.note_part(run, &overlapped, held_for),
                 (true, _) => {}
                 _ if may_be_late && self.widen_under_other_version(run) => {}
-                (false, None) => self.list_or_hold(run.id, run.extremes),
+                (false, None) => self.list_or_hold(run.id, Repeat::new(run.id.start, run.extremes)),
                 (false, Some((end, is_cut))) => {
                     let repeat = (run.id, Repeat::new(run.id.start, run.extremes), end, is_cut);
-                    // Its explanation is a later event.
-                    match self.twins_paging_otherwise(run.id, end).is_empty() {
-                        true => self.list_unless_repeat(repeat),
-                        false => ended_repeats.push(repeat),
-                    }
+                    self.list_ended_run(repeat, false, ended_repeats)
                 }
             }
         } else if let Some(id) = open.filter(|&id| self.excursions.place_of(id).0.start < limit) {

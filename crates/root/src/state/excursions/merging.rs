@@ -1,9 +1,10 @@
-//! Merges the runs that late readings have shown into the record.
-//! [`Extent::merge_into`] says how.
+//! Finds a sensor's excursions, and widens them by a run that is [found](tiertrack_query::Stage::Found). [`Extent::merge_into`] says how.
+//!
+//! Looking back finds runs so. Releases up to 0.5.0 told of late readings in the same way, and their roots' logs are applied again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_query::{DepotId, Extent, Extremes, Millis, RuleId, RunEnd, SensorNo, Shared, Time};
+use tiertrack_query::{Catalog, DepotId, Extent, Extremes, Millis, RuleId, RunEnd, SensorNo, Shared, Time};
 
 use super::{Excursion, ExcursionId, ExcursionRecord};
 use crate::State;
@@ -45,8 +46,8 @@ impl Excursion {
     }
 
     pub fn extent(&self, id: ExcursionId) -> Extent {
-        let Excursion { end, is_cut, extremes, explained_until, .. } = *self;
-        Extent { start: self.start(id), end, is_cut, extremes, explained_until }
+        let Excursion { end, is_cut, extremes, explained_until, has_only_bounds, withdrawn, .. } = *self;
+        Extent { start: self.start(id), end, is_cut, extremes, explained_until, has_only_bounds, withdrawn }
     }
 }
 
@@ -82,9 +83,9 @@ impl ExcursionRecord {
             let id = ExcursionId { start, depot, sensor, rule };
             self.get(id)
                 .filter(|it| it.broke_at == run.broke_at)
-                .map(|it| (id, it.is_cut, it.extent(id).overlaps(from, limit)))
+                .map(|it| (id, it.is_cut || it.is_withdrawn(), it.extent(id).overlaps(from, limit)))
         };
-        let goes_on = |&(_, is_cut, overlaps): &(ExcursionId, bool, bool)| is_cut || overlaps;
+        let goes_on = |&(_, is_aside, overlaps): &(ExcursionId, bool, bool)| is_aside || overlaps;
         let of_number = |&no: &SensorNo| {
             let earlier = index.range((no, rule, Time::MIN)..(no, rule, from)).rev().filter_map(listed);
             let later = index.range((no, rule, from)..=(no, rule, Time::MAX)).filter_map(listed);
@@ -119,20 +120,30 @@ impl ExcursionRecord {
         ids.filter_map(|id| Some((id, self.get(id)?)))
     }
 
-    /// Its start can only be moved back. It stays among the open, or out of them.
+    /// It stays among the open, or out of them.
     pub(super) fn reshape(&mut self, id: ExcursionId, new: Extent) {
         let (place, it) = (self.place_of(id), self.amend(id));
-        (it.end, it.is_cut, it.extremes) = (new.end, new.is_cut, new.extremes);
+        (it.end, it.is_cut, it.extremes, it.has_only_bounds) = (new.end, new.is_cut, new.extremes, new.has_only_bounds);
         it.explained_until = match it.explained_at_most {
             Some(most) => new.explained_until.min(Some(most)).filter(|&until| new.start <= until),
             None => new.explained_until,
         };
-        if new.start < it.start(id) {
-            it.widened_to = Some(new.start);
+        if new.start != it.start(id) {
+            let moved_to = Some(new.start).filter(|&start| start != id.start);
+            it.widened_to = moved_to;
             self.widened.remove(&place);
-            self.widened.insert((ExcursionId { start: new.start, ..id }, id.start));
+            self.widened.extend(moved_to.map(|start| (ExcursionId { start, ..id }, id.start)));
         }
         self.unreviewed.extend(new.explained_until.map(|_| id));
+    }
+
+    /// Its notes stop counting too.
+    pub(super) fn page_again(&mut self, catalog: &Catalog, id: ExcursionId, now: Time) {
+        self.recounting(id, |excursion| {
+            excursion.alerts.has_alerted |= !excursion.is_explained;
+            excursion.renew(now);
+        });
+        self.raise_alert(catalog, id);
     }
 }
 
@@ -153,6 +164,7 @@ impl State {
                 .into_iter()
                 .for_each(|start| extent.widen(Extent::of_run(start, RunEnd::Open, run.extremes)));
             extent.explained_until = extent.explained_until.or(run.explained_until);
+            extent.has_only_bounds |= run.has_only_bounds;
             self.excursions.reshape(id, extent);
         }
     }
@@ -167,11 +179,7 @@ impl State {
             record.reshape(id, new);
             if old.end.is_some() && new.end.is_none() {
                 record.open.insert((id.depot, id.sensor, id.rule), id.start);
-                record.recounting(id, |excursion| {
-                    excursion.alerts.has_alerted |= !excursion.is_explained;
-                    excursion.renew(now);
-                });
-                record.raise_alert(&self.catalog, id);
+                record.page_again(&self.catalog, id, now);
             }
         }
         is_merged

@@ -7,7 +7,7 @@ use crate::State;
 
 impl State {
     /// The excursions that stand for a run which ends at `end`, if its own rule was in force for it and may page otherwise than theirs.
-    pub(super) fn twins_paging_otherwise(&self, run: ExcursionId, end: Time) -> Vec<ExcursionId> {
+    pub(in crate::state) fn twins_paging_otherwise(&self, run: ExcursionId, end: Time) -> Vec<ExcursionId> {
         let Some(own) = self.catalog.rules.get(run.rule).filter(|_| !self.is_as_release_0_4) else { return Vec::new() };
         if own.terms.since >= Some(end) || own.ended_at.is_some_and(|at| at < run.start + own.terms.held_for) {
             return Vec::new();

@@ -94,7 +94,7 @@ impl Excursion {
         let is_taken = self
             .note_times(repeated_at, now)
             .any(|[seen_at, made_at]| seen_at >= free_from && !is_held_at(seen_at) && !is_held_at(made_at));
-        let is_paid = notice.has_paged(noticed_at) || is_taken && self.end > Some(stretch.end);
+        let is_paid = self.is_withdrawn() || notice.has_paged(noticed_at) || is_taken && self.end > Some(stretch.end);
         Some(OwedPage {
             noticed_at,
             since: free_from.max(self.listed_at),
@@ -115,7 +115,8 @@ pub struct Pages {
 impl Pages {
     /// Every excursion that has a page to send, hold or resolve, oldest first.
     pub fn owed(&self, now: Time) -> impl Iterator<Item = (ExcursionId, &Notice, OwedPage)> {
-        self.all(now).filter_map(|(id, notice, page)| Some((id, notice, page?)))
+        let is_due = move |id| self.record.get(id).is_some_and(|it| !it.awaits_proof(now));
+        self.all(now).filter_map(move |(id, notice, page)| Some((id, notice, page.filter(|_| is_due(id))?)))
     }
 
     fn all(&self, now: Time) -> impl Iterator<Item = (ExcursionId, &Notice, Option<OwedPage>)> {

@@ -13,7 +13,7 @@ impl State {
     /// Call once an event has been applied. It notes the number that the event names, in the excursions that it told of.
     pub(super) fn note_number(&mut self, Report { depot, relabels, .. }: Report, event: &ExcursionEvent) {
         let (start, limit) = match event.stage {
-            Stage::Found { start, end } => (start, end.limit()),
+            Stage::Found { start, end } | Stage::Run { start, end, .. } => (start, end.limit()),
             Stage::Confirmed(start) => (start, start + 1),
             Stage::Ended(end) | Stage::Cut(end) => (end - 1, end),
             _ => (event.at - 1, event.at),

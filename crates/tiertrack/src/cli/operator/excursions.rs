@@ -13,7 +13,7 @@ use crate::daemon::root::api::excursions::{ExcursionList, ListedExcursion};
 use crate::sheet::text;
 use crate::utc::{self, rfc3339};
 
-const COLUMNS: [&str; 16] = [
+const COLUMNS: [&str; 19] = [
     "id",
     "rule",
     "sensor",
@@ -30,6 +30,9 @@ const COLUMNS: [&str; 16] = [
     "earlier_notes",
     "severity",
     "explained",
+    "withdrawn",
+    "joined_to",
+    "min_max_exact",
 ];
 
 #[derive(clap::Args)]
@@ -68,6 +71,9 @@ struct Filter {
     /// Only those that nobody has acknowledged, and that are not explained.
     #[arg(long)]
     unacknowledged: bool,
+    /// Only those that late readings have withdrawn, or with `false`, the others.
+    #[arg(long, value_name = "BOOL")]
+    withdrawn: Option<bool>,
     /// Only this sensor's.
     #[arg(long)]
     sensor: Option<String>,
@@ -91,6 +97,7 @@ impl Filter {
         Filter {
             open: self.open || other.open,
             unacknowledged: self.unacknowledged || other.unacknowledged,
+            withdrawn: self.withdrawn.or(other.withdrawn),
             sensor: self.sensor.or(other.sensor),
             depot: self.depot.or(other.depot),
             rule: self.rule.or(other.rule),
@@ -104,6 +111,7 @@ impl Filter {
             ("open", self.open.then(|| "true".into())),
             ("acknowledged", self.unacknowledged.then(|| "false".into())),
             ("explained", self.unacknowledged.then(|| "false".into())),
+            ("withdrawn", self.withdrawn.map(|it| it.to_string())),
             ("sensor", self.sensor.clone()),
             ("depot", self.depot.clone()),
             ("rule", self.rule.clone()),
@@ -145,7 +153,12 @@ fn describe(ExcursionList { excursions, next, awaited }: ExcursionList) -> Strin
     let line = |it: ListedExcursion| {
         let (worst, limit) = (it.with_unit(it.worst()), it.above.or(it.below).map(|limit| it.with_unit(limit)));
         let end = it.end.map_or("open".into(), |end| rfc3339(end) + if it.cut { " (cut)" } else { "" });
-        let end = end + if it.explained { " (explained)" } else { "" };
+        let end = match &it.joined_to {
+            Some(other) => format!("withdrawn: part of {other}"),
+            None if it.withdrawn => "withdrawn".into(),
+            None => end + if it.explained { " (explained)" } else { "" },
+        };
+        let worst = if it.min_max_exact { worst } else { format!("at worst {worst}") };
         let notes = Vec::from_iter(it.acknowledgements.iter().map(|it| format!("{}: {}", it.by, it.note)));
         let answer = if notes.is_empty() { "-".into() } else { notes.join("; ") };
         let answer = answer + if it.needs_new_note { " (needs a new note)" } else { "" };
@@ -183,7 +196,7 @@ fn export(client: &Client, filter: &Filter) -> anyhow::Result<()> {
                 answer.each_ref().map(|it| text(it)),
                 earlier,
                 text(&it.severity),
-                it.explained,
+                (it.explained, it.withdrawn, it.joined_to, it.min_max_exact),
             ))?;
         }
         if next.is_none() {

@@ -31,6 +31,7 @@ pub fn describe_for(
         let whole = ListedExcursion {
             labels: labels(part.sensor).into_iter().map(|(name, text)| (name.into(), text.into())).collect(),
             listed_at: it.listed_at,
+            joined_to: listing.joined_to(it).map(|it| it.id.clone()),
             ..ListedExcursion::of(it.id.clone(), subject(listing, it), it.limit, listing.notes_on(&it.id))
         };
         Some(whole.narrowed(part, reader))

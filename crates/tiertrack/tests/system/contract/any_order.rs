@@ -135,7 +135,7 @@ fn a_maximum_that_cannot_take_a_term_back_says_so_until_a_greater_one_comes() {
 }
 
 #[test]
-fn late_readings_widen_an_excursion_under_its_id_and_never_split_it() {
+fn late_readings_withdraw_an_excursion_and_bring_it_back_under_its_id() {
     let (network, noon) = start();
     let send = |readings: &[(i64, f64)]| {
         log(
@@ -149,9 +149,14 @@ fn late_readings_widen_an_excursion_under_its_id_and_never_split_it() {
         .api("r1")
         .post(&format!("/api/v1/excursions/{}/acknowledge", id.as_str().unwrap()), &json!({"note": "seen"}))
         .unwrap();
-    send(&[(120, 4.0)]);
+    let through = send(&[(120, 4.0)]);
+    let withdrawn = excursions(&network, through, "withdrawn=true");
+    assert_eq!(spans(&withdrawn), json!([[noon + 100 * MINUTE, noon + 100 * MINUTE, false]]));
+    assert_eq!((&withdrawn[0]["id"], &withdrawn[0]["acknowledged"]["note"]), (&id, &json!("seen")));
+    assert_eq!(spans(&excursions(&network, through, "withdrawn=false")), json!([]));
     let listed = excursions(&network, send(&[(10, 12.0)]), &format!("to={}", noon + 20 * MINUTE));
-    assert_eq!(spans(&listed), json!([[noon + 10 * MINUTE, noon + 150 * MINUTE, false]]));
+    assert_eq!(spans(&listed), json!([[noon + 10 * MINUTE, noon + 120 * MINUTE, false]]));
+    assert_eq!((&listed[0]["withdrawn"], &listed[0]["needs_new_note"]), (&json!(false), &json!(true)));
     assert_eq!(
         (&listed[0]["id"], &listed[0]["max"], &listed[0]["acknowledged"]["note"]),
         (&id, &json!(12.0), &json!("seen"))

@@ -86,6 +86,7 @@ fn alert(
         _ => String::new(),
     };
     let (state, period) = match it.end.map(rfc3339) {
+        _ if it.withdrawn => (" (withdrawn)", why_withdrawn(it)),
         None => ("", format!("It began at {start}.")),
         Some(end) if it.cut => (" (no longer followed)", format!("It began at {start}, and was cut short at {end}.")),
         Some(end) => (" (over)", format!("It began at {start}. It is over: it ended at {end}.")),
@@ -112,6 +113,13 @@ fn alert(
         "endsAt": ends,
         "generatorURL": link,
     })
+}
+
+fn why_withdrawn(it: &ListedExcursion) -> String {
+    match &it.joined_to {
+        Some(other) => format!("Late readings have shown that it is a part of excursion {other}."),
+        None => "Late readings have shown that it was not out of range for long enough.".into(),
+    }
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use tiertrack_protocol::Selector;
-use tiertrack_query::{Catalog, Time};
+use tiertrack_query::{Catalog, SensorNo, Time};
 use tiertrack_root::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Excursions, Outcome, Pages};
 
 use super::{Refusal, Responder, ScopedViewer, parse};
@@ -20,7 +20,9 @@ use crate::http::ApiError;
 
 impl ListedExcursion {
     pub fn new(catalog: &Catalog, record: &ExcursionRecord, id: ExcursionId, it: &Excursion) -> ListedExcursion {
+        let name = |no: SensorNo| &catalog.depots[id.depot as usize].sensors[usize::from(no)].name;
         ListedExcursion {
+            joined_to: record.joined_to(id, |no| name(no) == name(id.sensor)).map(|id| record.text_of(catalog, id)),
             labels: labels(catalog, id),
             listed_at: it.listed_at,
             severity: record.rule_that_pages(id).severity().into(),
@@ -68,7 +70,7 @@ fn select(
         open.sort_by_cached_key(|&id| Reverse(record.place_of(id)));
         Box::new(open.into_iter().filter_map(|id| Some((id, record.get(id)?))))
     } else {
-        Box::new(record.newest_first(before, (filter.acknowledged, filter.explained) == (Some(false), Some(false))))
+        Box::new(record.newest_first(before, filter.wants_only_waiting()))
     };
     let (mut part_of, mut holding) = (all.parts(only), pages.holding(now));
     let found = candidates.filter(|&(id, it)| filter.admits(subject(catalog, record, id, it)));
