@@ -54,6 +54,7 @@ mod totals;
 mod verify;
 mod versions;
 mod write;
+mod write_once;
 
 pub use tiertrack_series::{Arrival, Dated, Fleets, Moves, Piece, Point, Ranges, Upload};
 
@@ -71,6 +72,7 @@ pub use self::store::{Archive, Location};
 pub use self::verify::{InquiryResult, Problem};
 pub use self::versions::{LoggedVersions, StoredVersions, Unlabelled};
 pub use self::write::Stored;
+pub use self::write_once::WriteOnce;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -90,6 +92,11 @@ pub enum Error {
          Only if that archive is lost for good, make an empty object of that name here"
     )]
     Other(String),
+    #[error(
+        "the store overwrites an object that it is told to create only if absent (If-None-Match). Use one that refuses, such as \
+         Amazon S3 or MinIO"
+    )]
+    Overwrites,
     #[error("the object {name} is damaged: {why}")]
     Damaged { name: String, why: &'static str },
     #[error(

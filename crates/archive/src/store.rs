@@ -41,6 +41,13 @@ impl Location {
     pub fn folder(&self) -> Option<PathBuf> {
         self.0.to_file_path().ok().filter(|_| self.0.scheme() == "file")
     }
+
+    /// Whether it is the other, or under it. It goes by the names alone.
+    pub fn is_within(&self, other: &Location) -> bool {
+        let path = |it: &Location| Path::from_url_path(it.0.path()).unwrap_or_default();
+        (self.0.scheme(), self.0.host()) == (other.0.scheme(), other.0.host())
+            && path(self).prefix_matches(&path(other))
+    }
 }
 
 impl FromStr for Location {
@@ -74,8 +81,7 @@ pub struct Archive {
 impl Archive {
     /// Makes no request, so it succeeds while the store is down. S3's settings come from `AWS_` variables and `~/.aws`.
     pub fn open(location: &Location) -> Result<Archive> {
-        let text = |(name, value): (OsString, OsString)| name.into_string().ok().zip(value.into_string().ok());
-        Archive::open_with(location, std::env::vars_os().filter_map(text))
+        Archive::open_with(location, variables())
     }
 
     /// The same, with the variables given.
@@ -101,7 +107,7 @@ impl Archive {
         }
     }
 
-    async fn client(&self) -> Result<&Arc<dyn ObjectStore>> {
+    pub(crate) async fn client(&self) -> Result<&Arc<dyn ObjectStore>> {
         let connect = async || {
             let (bucket, prefix) = self.bucket.as_deref().expect("any other store is there from the start");
             Ok(Arc::new(PrefixStore::new(bucket.connect().await?, prefix.clone())) as Arc<dyn ObjectStore>)
@@ -200,6 +206,11 @@ impl Archive {
         }
         Ok((read_index(&meta.location, &start, meta.size)?, start))
     }
+}
+
+pub(crate) fn variables() -> impl Iterator<Item = (String, String)> {
+    let text = |(name, value): (OsString, OsString)| name.into_string().ok().zip(value.into_string().ok());
+    std::env::vars_os().filter_map(text)
 }
 
 pub(crate) fn failure(why: String) -> Error {

@@ -87,6 +87,7 @@ pub enum Command {
         file: super::Testimony,
         roots: usize,
     },
+    Vault(crate::vault::VaultStep),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -267,6 +268,7 @@ pub struct Applied {
     pub outcome: Outcome,
     /// The state's version afterwards.
     pub(crate) version: u64,
+    pub(crate) vault: (crate::vault::Position, crate::vault::Standing),
     /// The hubs that are sent a packet at once, until credit has been put in it.
     pub(crate) addressed: std::collections::BTreeSet<HubId>,
     pub(crate) mail: Vec<(LinkId, Mail)>,

@@ -18,6 +18,7 @@
 //! | `links` | Every root, differently | Its own connections to hubs |
 //! | `leader` | The leader alone | Ordering events, keeping time, and noticing a silent root |
 //! | `alarms` | The leader alone | Judging answers and nodes, and proposing alarms |
+//! | `vault` | The leader alone | Shipping the log to an object store, and loading it after every root has been lost |
 //! | `read` | Any root that is asked | Answers for operators. It never changes the state |
 //! | `clock` | Every root, differently | The network's time, and whose clocks decide it |
 //! | `solo` | Tests and measurements | All of these as one root, without replication |
@@ -31,6 +32,7 @@ mod read;
 mod solo;
 mod state;
 mod steps;
+pub mod vault;
 
 pub use self::clock::{ClockReading, KeptTime, NoTime, Timekeeper, Told};
 use self::command::TimeSet;

@@ -47,7 +47,14 @@ impl Roots {
         }
         sites.extend(fleet.hubs.iter().map(|hub| site(hub.name.clone(), Role::Hub, 0)));
         let (plan, folder) = (
-            Plan { sites, tune: tune.to_vec(), alerting: Default::default(), certificate_life: None, archive: None },
+            Plan {
+                sites,
+                tune: tune.to_vec(),
+                alerting: Default::default(),
+                certificate_life: None,
+                archive: None,
+                vault: None,
+            },
             Folder::new(dir)?,
         );
         folder.provision(&plan, fleet_dir)?;

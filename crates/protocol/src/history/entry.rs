@@ -134,6 +134,8 @@ pub enum Act {
         excursion: (Time, DepotId, SensorNo, RuleId),
         noticed_at: Option<Time>,
     },
+    /// The roots go on without their vault. So whoever has this entry can show that a vault which lacks it is not whole.
+    Unshipped,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -231,6 +233,7 @@ impl Act {
                 | Act::DepotNote { .. }
                 | Act::Paged { .. }
                 | Act::Upgraded { .. }
+                | Act::Unshipped
         ) || !self.changes_catalog() && self.revocations() != Revocations::default()
     }
 

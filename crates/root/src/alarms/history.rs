@@ -1,14 +1,17 @@
-//! The signs that the roots lack part of the catalog's history, or of what they had covered.
+//! The signs that the roots lack part of the catalog's history or of what they had covered, or would if they were lost.
 
 use tiertrack_query::Millis;
 
 use super::signs::Sign;
+use crate::vault::Standing;
 use crate::{State, Trouble};
 
 /// The command that ends the wait for depots.
 pub const STOP_WAITING: &str = "tiertrack migrate --call-it-a-restore";
 /// Nodes that are running reach restored roots within a few dials. This leaves Alertmanager half of the minute in which someone must be paged.
 const AWAITED_FOR: Millis = 20_000;
+/// A gap that one slow write has caused is mended well within this.
+const BEHIND_FOR: Millis = 15_000;
 
 pub(super) fn signs(state: &State) -> Vec<(Trouble, Sign)> {
     let depots =
@@ -36,5 +39,10 @@ pub(super) fn signs(state: &State) -> Vec<(Trouble, Sign)> {
         );
         (Trouble::CoverageAwaited(depot.to_owned()), Sign::Present { reason, patience: AWAITED_FOR })
     });
-    held.chain(awaited).chain(behind).collect()
+    let vault = (state.vault() == Standing::Behind).then(|| {
+        let why = state.vault_failure().unwrap_or("their state is still being written");
+        let reason = format!("if every root were lost now, the vault could not bring them back whole: {why}");
+        (Trouble::VaultBehind, Sign::Present { reason, patience: BEHIND_FOR })
+    });
+    held.chain(awaited).chain(behind).chain(vault).collect()
 }

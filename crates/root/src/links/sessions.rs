@@ -300,7 +300,8 @@ impl Sessions {
     /// Call with the result of every command, in order. `state` may have moved on since.
     pub fn applied(&mut self, now: Now, state: &State, applied: Applied) -> Effects {
         // A snapshot has taken the place of commands whose replies the hubs are waiting for.
-        let has_gap = self.version.replace(applied.version).is_some_and(|last| applied.version != last + 1);
+        let has_gap =
+            self.version.replace(applied.version).is_some_and(|last| !(last..=last + 1).contains(&applied.version));
         if (has_gap && self.numbered > 0) || applied.disowned == Some(self.id) {
             self.start_afresh();
         }

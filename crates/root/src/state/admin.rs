@@ -15,6 +15,10 @@ use tiertrack_protocol::timing::RULE_NOTICE;
 impl State {
     pub(super) fn administer(&mut self, who: String, time: Time, change: Change) -> Outcome {
         match change {
+            Change::AcceptClock { root } => self.accept_clock(who, time, root),
+            Change::GiveUpOnHubs(names) => self.give_up_on_hubs(who, time, names),
+            // The vault would not have it, and nothing would say so.
+            _ if self.is_resuming() => Outcome::Awaiting(self.awaited_hubs().map(|it| it.0.into()).collect()),
             Change::Acknowledge { ids, note, seen_at } => {
                 self.acknowledge(&ids, GivenNote { by: who, at: time, note, seen_at })
             }
@@ -23,13 +27,11 @@ impl State {
             Change::NoGoingBack => self.give_up_way_back(who, time),
             Change::BelieveUnsignedTo(to) => self.believe_unsigned(who, time, to),
             Change::CallItARestore => self.call_it_a_restore(who, time),
-            Change::AcceptClock { root } => self.accept_clock(who, time, root),
             Change::SettlePending { depot, action, chosen } => {
                 let written_off = self.written_off_by(&depot, action, &chosen);
                 let outcome = self.record_settling((who, time), &depot, action, &chosen);
                 written_off.filter(|_| outcome == Outcome::Done).map_or(outcome, Outcome::WrittenOff)
             }
-            Change::GiveUpOnHubs(names) => self.give_up_on_hubs(who, time, names),
             Change::RevokeAgain(_) => self.change_at_once(who, time, change),
             // What the awaited hubs hold is taken on a root's signature, so that key must stand until then.
             Change::RevokeCertificate { serial } if !self.is_as_release_0_4 && !self.is_root_key(serial) => {
@@ -94,6 +96,7 @@ impl State {
         match entry.act {
             // A fork may bring it after the change that brought its depot back.
             Act::LetGo { depot, .. } if self.catalog.depots[depot as usize].retired_at.is_none() => return,
+            Act::Unshipped => return,
             Act::DepotNote { depot, note } => return self.recall_depot_note(depot, *note),
             Act::LetGo { depot, covered_to } => return self.owe(depot, covered_to, entry.time),
             Act::Maintenance(change) => return drop(self.change_maintenance(entry.who, entry.time, change)),
@@ -218,6 +221,7 @@ impl State {
             | Act::Upgraded { .. }
             | Act::DepotNote { .. }
             | Act::Paged { .. }
+            | Act::Unshipped
             | Act::LetGo { .. }
             | Act::Released { .. }
             | Act::NewKey { .. } => {

@@ -90,6 +90,8 @@ pub enum Trouble {
     Unlisted(String),
     /// No answer is given until the named depot has sent again what was covered before a restore or a migration.
     CoverageAwaited(String),
+    /// The vault lacks some of the roots' log.
+    VaultBehind,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -141,6 +143,9 @@ pub struct Description<'a> {
     pub subject: Subject<'a>,
 }
 
+/// The subject of a trouble that is no one root's.
+const ALL_ROOTS: &str = "the roots";
+
 /// The row that an alarm is about, or the name of the node.
 #[derive(Clone, Copy)]
 pub enum Subject<'a> {
@@ -188,6 +193,9 @@ impl Trouble {
             }
             Self::CoverageAwaited(depot) => {
                 ("coverage", "TiertrackCoverageAwaited", "critical", "is holding up the answers", Depot(depot))
+            }
+            Self::VaultBehind => {
+                ("vault", "TiertrackVaultBehind", "warning", "are going on without their vault", Root(ALL_ROOTS))
             }
             Self::HubDown(hub) => ("hub_down", "TiertrackHubDown", "warning", "is out of touch", Hub(hub)),
             Self::HubBypassed(hub) => ("hub_bypassed", "TiertrackHubBypassed", "warning", "is not in use", Hub(hub)),

@@ -20,21 +20,30 @@ impl Command {
     /// Cuts a [`Command::Found`] of any size into commands that each fit an entry. They do nothing until the last, and a first one starts afresh.
     pub fn founding_parts(&self) -> Vec<Command> {
         let whole = postcard::to_stdvec(self).expect("a command can be serialised");
-        let last = whole.len().div_ceil(PART_BYTES) - 1;
-        let parts = whole.chunks(PART_BYTES).map(Arc::from).enumerate();
-        parts.map(|(number, bytes)| Command::FoundingPart { number, is_last: number == last, bytes }).collect()
+        in_parts(&whole, |number, is_last, bytes| Command::FoundingPart { number, is_last, bytes })
     }
 }
 
+/// `part` is given each one's number, whether it is the last, and its bytes.
+pub(super) fn in_parts(whole: &[u8], part: impl Fn(usize, bool, Arc<[u8]>) -> Command) -> Vec<Command> {
+    let last = whole.len().div_ceil(PART_BYTES) - 1;
+    whole.chunks(PART_BYTES).enumerate().map(|(number, bytes)| part(number, number == last, bytes.into())).collect()
+}
+
 impl State {
-    pub(super) fn take_founding_part(&mut self, number: usize, is_last: bool, bytes: Arc<[u8]>) {
+    /// Gives the whole, once it has every part.
+    pub(super) fn gather_part(&mut self, number: usize, is_last: bool, bytes: Arc<[u8]>) -> Option<Vec<u8>> {
         self.founding_parts.truncate(number);
-        if self.is_founded() || number != self.founding_parts.len() {
-            return;
+        if number != self.founding_parts.len() {
+            return None;
         }
         self.founding_parts.push(bytes);
-        let whole = is_last.then(|| postcard::from_bytes(&std::mem::take(&mut self.founding_parts).concat()));
-        if let Some(Ok(Command::Found { catalog, tuning, admin, time })) = whole {
+        is_last.then(|| std::mem::take(&mut self.founding_parts).concat())
+    }
+
+    pub(super) fn take_founding_part(&mut self, number: usize, is_last: bool, bytes: Arc<[u8]>) {
+        let whole = if self.is_founded() { None } else { self.gather_part(number, is_last, bytes) };
+        if let Some(Ok(Command::Found { catalog, tuning, admin, time })) = whole.as_deref().map(postcard::from_bytes) {
             self.found(*catalog, tuning, admin, time);
         }
     }
@@ -94,6 +103,7 @@ impl State {
             ended_to: old.ended_to,
             tuning: old.tuning,
             clock: old.clock,
+            vault: std::mem::take(&mut old.vault),
             history: history.into(),
             gathering: Gathering::after_restore(),
             applied: std::mem::take(&mut old.applied),

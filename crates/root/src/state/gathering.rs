@@ -31,6 +31,9 @@ pub(super) struct Gathering {
     /// Readings count all the same, until some node shows that the roots lack a change.
     #[serde(default)]
     pub is_upgrade: bool,
+    /// The state is the vault's, so over half the hubs are enough.
+    #[serde(default)]
+    pub is_resuming: bool,
     /// The hubs that have had nothing more since the founding or the restore, or that an operator has given up on.
     settled: BTreeSet<HubId>,
     /// Those of them that have been given up on, and not heard since.
@@ -73,6 +76,14 @@ impl Gathering {
         *self = Gathering { turned_up: std::mem::take(&mut self.turned_up), ..Gathering::after_restore() };
     }
 
+    /// For a state from the vault. A wait that the lost roots were in goes on as it was.
+    pub fn await_most_hubs(&mut self) {
+        if self.is_resuming || self.is_upgrade || !self.bars_changes {
+            let turned_up = std::mem::take(&mut self.turned_up);
+            *self = Gathering { bars_changes: true, is_resuming: true, turned_up, ..Gathering::default() };
+        }
+    }
+
     /// Whether a depot need not wait to hear what this hub holds of its log. An upgrade casts no doubt on one that is not known to lack any.
     pub fn excuses(&self, hub: HubId, lacks_log: bool) -> bool {
         self.given_up.contains(&hub) || (self.is_upgrade && !lacks_log)
@@ -111,6 +122,24 @@ impl State {
         self.gathering.bars_changes && !self.gathering.is_upgrade && !self.is_as_release_0_4
     }
 
+    /// Whether the roots have loaded the vault, and have yet to learn that it was whole.
+    pub fn is_resuming(&self) -> bool {
+        self.gathering.is_resuming
+    }
+
+    /// Whether a hub may know of a gap in the vault that these roots were loaded from.
+    pub(super) fn may_know_better(&self, hub: HubId) -> bool {
+        self.is_resuming() || self.vault.was_loaded() && self.gathering.heads.contains_key(&hub)
+    }
+
+    fn has_heard_enough_hubs(&self) -> bool {
+        let (heard, awaited) =
+            ((&self.gathering.settled - &self.gathering.given_up).len(), self.awaited_hubs().count());
+        let Gathering { heads, given_up, .. } = &self.gathering;
+        let is_judging = || heads.iter().any(|(hub, it)| it.1 == Standing::Ahead && !given_up.contains(hub));
+        awaited == 0 || self.is_resuming() && heard > awaited && !is_judging()
+    }
+
     /// Whether reports may have followed this state.
     pub fn has_a_linked_hub(&self) -> bool {
         self.hubs.iter().any(|hub| hub.is_connected())
@@ -119,11 +148,17 @@ impl State {
     /// Call after [`State::branch`] for the last state of roots that were stopped to be upgraded. It lacks no change.
     pub fn note_upgrade(&mut self) {
         (self.gathering.is_upgrade, self.gathering.witnesses) = (true, None);
+        self.vault = Default::default();
     }
 
     fn end_gathering(&mut self) {
         let has_waited = self.is_gathering();
         (self.gathering.bars_changes, self.gathering.witnesses) = (false, None);
+        if std::mem::take(&mut self.gathering.is_resuming) {
+            // Their reports have been passed over.
+            let linked = Vec::from_iter(self.hubs.iter().filter_map(|hub| hub.active_link().and(hub.cohort())));
+            linked.into_iter().for_each(|cohort| self.fence(cohort));
+        }
         self.record_deferred();
         self.record_any_upgrade();
         if has_waited {
@@ -155,6 +190,9 @@ impl State {
     /// Their signatures have been checked, but not whether the signers are revoked.
     pub(super) fn hear_history(&mut self, hub: HubId, blocks: Vec<Block>) {
         let Some(&(head, Standing::Ahead)) = self.gathering.heads.get(&hub) else { return };
+        if self.shows_a_gap(&blocks) {
+            return;
+        }
         let asked = self.gathering.asked.filter(|asked| asked.0 == hub);
         // Another copy may have got there first.
         let is_awaited = asked.is_some_and(|asked| Some(asked.1) == self.wanted_of(hub, head));
@@ -195,7 +233,7 @@ impl State {
 
     /// The first block of another founding is wanted even if it cannot be taken, since it proves that there was one.
     fn wanted_of(&self, hub: HubId, head: Head) -> Option<usize> {
-        let is_news = !self.gathering.bars_changes && !self.gathering.settled.contains(&hub);
+        let is_news = self.vault.was_loaded() || !self.gathering.bars_changes && !self.gathering.settled.contains(&hub);
         self.lacks_of((Some(hub), head)).or((is_news && head.first != self.history().head().first).then_some(0))
     }
 
@@ -211,8 +249,11 @@ impl State {
                 _ => {}
             }
         }
-        if self.gathering.bars_changes && self.awaited_hubs().next().is_none() {
-            self.end_gathering();
+        if (self.gathering.bars_changes || self.vault.is_loaded()) && self.has_heard_enough_hubs() {
+            self.vault.hear_hubs();
+            if self.gathering.bars_changes && !self.vault.is_loaded() {
+                self.end_gathering();
+            }
         }
         for (hub, (_, standing)) in self.gathering.heads.clone() {
             if standing == Standing::Parted && !self.gathering.bars_changes {

@@ -10,7 +10,7 @@ use super::forks::Forks;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct HistoryRecord {
     pub own: History,
-    /// What release 0.4.0 made while its history might still grow from elsewhere, and has yet to enter.
+    /// What was made while the vault was being taken up, or by release 0.4.0 while its history might still grow from elsewhere, and has yet to enter.
     deferred: Vec<Entry>,
     /// While nothing has been changed since a founding: as much as has come of the first entry of an earlier one.
     pub earlier: Option<History>,
@@ -43,11 +43,11 @@ impl State {
 
     /// Call once its change has been made.
     pub(super) fn record(&mut self, entry: Entry) {
-        if self.gathering.bars_changes && self.is_as_release_0_4 {
+        if self.gathering.bars_changes && self.is_as_release_0_4 || self.is_resuming() {
             return self.history.deferred.push(entry);
         }
         // Depots send their notes to any new roots, unasked.
-        if !self.gathering.bars_changes && !matches!(entry.act, Act::DepotNote { .. }) {
+        if !self.gathering.bars_changes && !matches!(entry.act, Act::DepotNote { .. } | Act::Unshipped) {
             self.history.earlier = None;
         }
         let (urgent, can_wait) = (self.urgent_blocks(), entry.act.can_wait());
@@ -79,6 +79,7 @@ impl State {
 
     /// Takes blocks from a root's file. Release 0.4.0 did not name that.
     pub(super) fn take_own_history(&mut self, file: Option<Head>, blocks: Vec<Block>) {
+        self.shows_a_gap(&blocks);
         self.take_blocks((None, file.unwrap_or_default()), blocks, |_, _| true);
         self.gather();
     }

@@ -6,6 +6,7 @@
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `grants`, `review_queue`, `budget`, `meter` |
 //! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
 //! | The catalog's history, and how restored roots get it back | `founding`, `history`, `gathering`, `forks`, `witnesses`, `arrears`, `releases` |
+//! | Whether the vault has the whole log | `vault` |
 //! | That no restore or upgrade moves coverage back | `catch_up` |
 //! | Whether an operator's change is safe to make | `vetting` |
 //! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
@@ -85,6 +86,7 @@ mod timed_rules;
 pub(super) mod timeline;
 mod unsigned;
 pub(super) mod upgrade;
+pub(super) mod vault;
 mod vetting;
 mod warrants;
 pub(super) mod witnesses;
@@ -115,6 +117,7 @@ use self::registry::Registry;
 use self::review_queue::ReviewQueue;
 use self::rows::{Edit, Holds};
 use self::timeline::Timeline;
+use self::vault::{VaultRecord, VaultStep};
 use tiertrack_protocol::Shared;
 
 use self::access::Access;
@@ -127,7 +130,7 @@ use tiertrack_protocol::timing::{ANSWER, TICK};
 use tiertrack_protocol::{Cursor, Horizon, Tuning};
 
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-const SNAPSHOT_VERSION: u8 = 16;
+pub(crate) const SNAPSHOT_VERSION: u8 = 16;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -202,6 +205,8 @@ pub struct State {
     founding_parts: Vec<std::sync::Arc<[u8]>>,
     #[serde(default)]
     pub(super) clock: ClockRecord,
+    #[serde(default)]
+    vault: VaultRecord,
 
     /// Derived from the rest.
     #[serde(skip)]
@@ -241,13 +246,23 @@ pub enum SnapshotError {
 
 impl State {
     pub fn apply(&mut self, command: Command) -> Applied {
-        self.version += 1;
-        let audited = self.audit().len();
-        self.obey(command);
-        if self.audit().len() > audited {
-            self.access.trim_audit();
+        match command {
+            // The vault never has these, so they must leave no trace in what it does have.
+            Command::Vault(VaultStep::Reign { group }) => self.begin_reign(group),
+            Command::Vault(VaultStep::Part { number, is_last, bytes }) => {
+                self.take_part_of_state(number, is_last, bytes)
+            }
+            command => {
+                self.version += 1;
+                let audited = self.audit().len();
+                self.obey(command);
+                if self.audit().len() > audited {
+                    self.access.trim_audit();
+                }
+                self.vault.count_command();
+            }
         }
-        self.applied.version = self.version;
+        (self.applied.version, self.applied.vault) = (self.version, (self.vault_position(), self.vault()));
         self.publish();
         std::mem::take(&mut self.applied)
     }
@@ -271,6 +286,7 @@ impl State {
             Command::HistoryOf(file, blocks) => self.take_own_history(Some(file), blocks),
             Command::HistoryShown { root, file, roots } => self.hear_witness(root, file, roots),
             Command::RootLost(root) => self.lose_root(root),
+            Command::Vault(step) => self.take_vault_step(step),
             Command::Vetted { token, tried_on, command } => match self.objection(&token, tried_on) {
                 Some(outcome) => self.applied.outcome = outcome,
                 None => self.obey(*command),
@@ -318,6 +334,7 @@ impl State {
             history: self.history.clone(),
             gathering: self.gathering.clone(),
             founding_parts: self.founding_parts.clone(),
+            vault: self.vault.clone(),
             index: Shared::default(),
             totals: Totals::default(),
             extremes: Extremes::default(),
@@ -353,6 +370,7 @@ impl State {
     pub fn branch(&mut self, restore_id: u64) {
         self.restore_id = restore_id;
         self.clock.is_unbroken = false;
+        self.vault.note_restore();
         self.gathering.begin_again();
         self.budget.forget();
         self.registry.moves.note_restore();

@@ -31,7 +31,7 @@ impl State {
         let cohort = &self.cohorts[&id];
         let hub = cohort.hub.expect("a linked cohort has a hub");
         let (link, (clock, transit)) = (self.link_of(cohort).expect("it came on the active link"), arrival);
-        if report.generation != cohort.generation() {
+        if report.generation != cohort.generation() || self.may_know_better(hub) {
             return; // The sync that voided it is on its way.
         }
         if self.is_gathering() && !cohort.members.is_empty() {

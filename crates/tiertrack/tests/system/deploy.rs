@@ -30,6 +30,7 @@ fn deploy_with(scratch: &Path, hosts: &str, options: &[&str]) -> Output {
         "--program",
         PROGRAM,
         "--archive=s3://bucket",
+        "--vault=s3://vault",
     ];
     Command::new(PROGRAM).args(args).args(options).current_dir(scratch).output().unwrap()
 }

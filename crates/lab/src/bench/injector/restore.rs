@@ -1,7 +1,7 @@
 //! Backs the roots up and restores them, with the commands and in the order that `docs/control-room.md` gives.
 //!
-//! A token and an invitation are made just after the backup. The token is in the catalog's history, and must come back. The invitation is
-//! not, so its absence from the audit log proves the restore.
+//! A token and an invitation are made just after the backup. The token is in the catalog's history, and the invitation only in the vault.
+//! Both must come back, and the audit log must say that the vault was loaded.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -20,6 +20,7 @@ use crate::bench::watcher::Watcher;
 use tiertrack_check::observer::Event;
 
 const INVITED: &str = "invited depot";
+const LOADED: &str = "loaded the vault";
 const RETRY: Duration = Duration::from_millis(300);
 /// Every root has been well for some seconds when a restore begins, so any edit or backup under way is about to end.
 const TURN_WITHIN: Duration = Duration::from_secs(15);
@@ -71,7 +72,8 @@ impl Restore {
         self.watcher.queries_changed.send_replace(());
         let Restore { roots, marker, .. } = self;
         Ok(async move {
-            ensure!(!lists(&roots, "audit", INVITED).await, "the roots know of an invitation from after the backup");
+            ensure!(lists(&roots, "audit", LOADED).await, "the roots have not loaded the vault");
+            ensure!(lists(&roots, "audit", INVITED).await, "the roots have lost an invitation from after the backup");
             while !lists(&roots, "tokens", &format!("\"{marker}\"")).await {
                 sleep(RETRY).await;
             }

@@ -16,6 +16,7 @@ use tiertrack_protocol::Tuning;
 use super::folder::{file_name, unless_missing};
 use super::plan::members;
 use super::{Folder, Network, Node, Plan, Site};
+use crate::daemon::root::vault::keep_apart;
 use crate::files::{self, Readers};
 use crate::pki::Role;
 
@@ -41,6 +42,15 @@ pub struct Args {
     /// Keep no archive, so that readings over 7 days old are only on their depot's disk.
     #[arg(long, conflicts_with = "archive")]
     no_archive: bool,
+    /// Where the roots keep a copy of their log, so that losing them all loses nothing: s3://BUCKET/PREFIX, or file:///PATH if
+    /// every root mounts it from elsewhere.
+    #[arg(long, value_name = "URL", required_unless_present = "no_vault")]
+    vault: Option<Location>,
+    // Needs no store, and spares each commit a write. Off because a restore then takes coverage back. Turn it on where there
+    // is no store, and take backups often. See journal/vault.md.
+    /// Keep no vault, so that losing every root takes the network back to a backup.
+    #[arg(long, conflicts_with = "vault")]
+    no_vault: bool,
     /// The first port used on each machine.
     #[arg(long, value_name = "PORT", default_value_t = 8470)]
     base_port: u16,
@@ -86,6 +96,7 @@ struct Line {
 /// Runs `tiertrack deploy`.
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.tune.iter().try_for_each(|setting| Tuning::default().set(setting))?;
+    keep_apart(args.vault.as_ref(), args.archive.as_ref())?;
     let out = Folder::new(&args.out)?;
     let lines = read_hosts(&args.hosts)?;
     let plan = place(&args, &lines, out.plan()?.map_or(Vec::new(), |plan| plan.sites))?;
@@ -100,7 +111,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let unit_file = per_host.join(&site.host).join(format!("tiertrack-{}.service", file_name(site)));
         // These can be made again, and a sync each would take a large fleet minutes.
         fs::create_dir_all(per_host.join(&site.host))?;
-        fs::write(unit_file, unit(node, &config.settings(site), &config, &state, args.archive.as_ref()))?;
+        fs::write(unit_file, unit(node, &config.settings(site), &config, &state, &args))?;
         let needed = needs.entry(&site.host).or_default();
         needed.insert(out.tls(site));
         if site.role == Role::Root {
@@ -113,7 +124,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         files::replace(&per_host.join(host).join("files"), list, Readers::Everyone)?;
     }
     println!("planned {} nodes on {} machines in {}", nodes.len(), needs.len(), args.out.display());
-    out.publish(&Network { token: out.token()?, archive: plan.archive.clone(), nodes })
+    out.publish(&Network { token: out.token()?, archive: plan.archive.clone(), vault: plan.vault.clone(), nodes })
 }
 
 fn read_hosts(path: &Path) -> anyhow::Result<Vec<Line>> {
@@ -231,21 +242,24 @@ fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan
         alerting: args.alerting.clone(),
         certificate_life: args.certificate_life,
         archive: args.archive.as_ref().map(Location::to_string),
+        vault: args.vault.as_ref().map(Location::to_string),
     })
 }
 
-fn unit(node: &Node, settings: &Path, config: &Folder, state: &Folder, archive: Option<&Location>) -> String {
+fn unit(node: &Node, settings: &Path, config: &Folder, state: &Folder, args: &Args) -> String {
     let quote = |word: &str| format!("{word:?}").replace('%', "%%");
     let settings = ["--optional-config".into(), settings.display().to_string()];
     let command: Vec<_> = node.command.iter().chain(&settings).map(|word| quote(word).replace('$', "$$")).collect();
     // A node renews its own certificate, and a root notes beside it how far its data had got.
     let writable = [state.path(), &node.tls].into_iter();
     let mut writable: Vec<_> = writable.map(|path| quote(&path.display().to_string())).collect();
-    // A hub must start even if its archive's folder or keys are not there yet, so both are marked as optional.
+    // A node must start even if its store's folder or keys are not there yet, so both are marked as optional.
     let mut environment = String::new();
-    match archive.filter(|_| node.role == Role::Hub).map(Location::folder) {
+    let (store, keys) =
+        if node.role == Role::Root { (&args.vault, "vault.env") } else { (&args.archive, "archive.env") };
+    match store.as_ref().filter(|_| node.role != Role::Depot).map(Location::folder) {
         Some(Some(folder)) => writable.push(quote(&format!("-{}", folder.display()))),
-        Some(None) => environment = format!("EnvironmentFile=-{}\n", config.path().join("archive.env").display()),
+        Some(None) => environment = format!("EnvironmentFile=-{}\n", config.path().join(keys).display()),
         None => {}
     }
     format!(

@@ -31,6 +31,9 @@ pub struct Plan {
     /// The URL of the archive that the hubs write to.
     #[serde(default)]
     pub archive: Option<String>,
+    /// The URL of the roots' vault.
+    #[serde(default)]
+    pub vault: Option<String>,
 }
 
 /// One node's place.
@@ -56,6 +59,8 @@ pub struct Network {
     pub token: String,
     #[serde(default)]
     pub archive: Option<String>,
+    #[serde(default)]
+    pub vault: Option<String>,
     pub nodes: Vec<Node>,
 }
 
@@ -157,6 +162,7 @@ impl Plan {
                     option("--fleet", &folder.fleet().display());
                     option("--token-file", &folder.token_file().display());
                     self.archive.iter().for_each(|url| option("--archive", url));
+                    self.vault.iter().for_each(|url| option("--vault", url));
                     self.tune.iter().for_each(|setting| option("--tune", setting));
                     if let Some(life) = self.certificate_life {
                         option("--certificate-life", &format!("{}s", life.as_secs()));

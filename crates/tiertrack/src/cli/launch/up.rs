@@ -17,6 +17,7 @@ use super::ports::Ports;
 use super::supervisor::Supervisor;
 use super::{Folder, Network, Plan, Site};
 use crate::daemon::root::kept_time;
+use crate::daemon::root::vault::keep_apart;
 use crate::node;
 use crate::pki::Role;
 use crate::workload::generate::Workload;
@@ -61,6 +62,15 @@ pub struct Args {
     /// Keep no archive, so that readings over 7 days old are only on their depot's disk.
     #[arg(long, conflicts_with = "archive")]
     pub no_archive: bool,
+    /// Where the roots keep a copy of their log, so that losing them all loses nothing: file:///PATH or s3://BUCKET/PREFIX.
+    /// The default is the folder `vault` in the data folder.
+    #[arg(long, value_name = "URL")]
+    pub vault: Option<Location>,
+    // Spares each commit a write, which is a few milliseconds to a folder. Off because a restore then takes coverage back. Turn
+    // it on for a network that will be thrown away. See journal/vault.md.
+    /// Keep no vault, so that losing every root takes the network back to a backup.
+    #[arg(long, conflicts_with = "vault")]
+    pub no_vault: bool,
     // Lets a firewall tell the nodes apart. That gain was not measured. Off because not every system has loopback
     // addresses other than 127.0.0.1. Turn it on to count or cut a node's traffic, as the lab does. See
     // journal/checker.md.
@@ -68,7 +78,7 @@ pub struct Args {
     #[arg(long)]
     pub spread: bool,
     /// Run one host's share of what `tiertrack deploy` wrote to this folder.
-    #[arg(long, value_name = "DIR", requires = "host", conflicts_with_all = ["fleet", "roots", "tune", "Alerting", "archive", "no_archive", "spread"])]
+    #[arg(long, value_name = "DIR", requires = "host", conflicts_with_all = ["fleet", "roots", "tune", "Alerting", "archive", "no_archive", "vault", "no_vault", "spread"])]
     pub plan: Option<PathBuf>,
     /// This machine's name in the hosts file.
     #[arg(long, value_name = "NAME", requires = "plan")]
@@ -97,6 +107,7 @@ pub(super) struct Launch {
     /// How the simulated sensors behave.
     pub profile: watch::Sender<Profile>,
     archive: Option<String>,
+    vault: Option<String>,
     traces: Option<Traces>,
     feeder: Option<AbortOnDropHandle<()>>,
     _ports: Ports,
@@ -159,6 +170,7 @@ impl Launch {
             token: folder.token()?,
             profile: watch::Sender::default(),
             archive: plan.archive,
+            vault: plan.vault,
             traces,
             feeder: None,
             _ports: ports,
@@ -180,8 +192,8 @@ impl Launch {
     }
 
     pub fn publish(&self) -> anyhow::Result<()> {
-        let (token, archive) = (self.token.clone(), self.archive.clone());
-        self.state.publish(&Network { token, archive, nodes: self.supervisor.nodes.clone() })
+        let (token, archive, vault) = (self.token.clone(), self.archive.clone(), self.vault.clone());
+        self.state.publish(&Network { token, archive, vault, nodes: self.supervisor.nodes.clone() })
     }
 }
 
@@ -211,22 +223,29 @@ fn plan_here(args: &Args, fleet: &Path, earlier: Option<Plan>, ports: &mut Ports
         };
         sites.push(Site { name, role, home, host: ip.to_string(), bind: ip, http_bind: ip, port });
     }
+    let archive = store(args, &args.archive, args.no_archive, "archive")?;
+    let vault = store(args, &args.vault, args.no_vault, "vault")?;
+    keep_apart(vault.as_ref(), archive.as_ref())?;
     Ok(Plan {
         sites,
         tune: args.tune.clone(),
         alerting: args.alerting.clone(),
         certificate_life: args.certificate_life,
-        archive: archive(args)?,
+        archive: archive.map(make_archive),
+        vault: vault.map(|it| it.to_string()),
     })
 }
 
-/// The archive's URL. A folder is made at once, so that it can be read before anything is in it.
-fn archive(args: &Args) -> anyhow::Result<Option<String>> {
-    let location = match &args.archive {
-        _ if args.no_archive => return Ok(None),
-        Some(location) => location.clone(),
-        None => Location::of_folder(&Folder::new(&args.data)?.path().join("archive"))?,
-    };
+/// The store that was `given`, or else a folder of this name in the data folder.
+fn store(args: &Args, given: &Option<Location>, is_off: bool, name: &str) -> anyhow::Result<Option<Location>> {
+    match given {
+        None if !is_off => Ok(Some(Location::of_folder(&Folder::new(&args.data)?.path().join(name))?)),
+        given => Ok(given.clone()),
+    }
+}
+
+/// Gives the archive's URL. A folder is made at once, so that it can be read before anything is in it.
+fn make_archive(location: Location) -> String {
     if let Some(folder) = location.folder()
         && let Err(error) = fs::create_dir_all(&folder)
     {
@@ -238,7 +257,7 @@ fn archive(args: &Args) -> anyhow::Result<Option<String>> {
             }
         });
     }
-    Ok(Some(location.to_string()))
+    location.to_string()
 }
 
 /// When spread out, roots are in 127.1/16, hubs in 127.2/16 and depots in 127.3/16, told apart by their port.

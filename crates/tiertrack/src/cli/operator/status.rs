@@ -20,6 +20,8 @@ struct Report {
     group: Group,
     sources: Option<Vec<Source>>,
     nodes: Vec<ListedNode>,
+    vault: Option<String>,
+    vault_failure: Option<String>,
     #[serde(flatten)]
     traffic: Status,
 }
@@ -51,7 +53,7 @@ pub fn run(output: &Output) -> anyhow::Result<()> {
     Ok(sources?)
 }
 
-fn describe(Report { root, time, group, sources, nodes, traffic }: Report) -> String {
+fn describe(Report { root, time, group, sources, nodes, vault, vault_failure, traffic }: Report) -> String {
     let (has_sources, sources) = (sources.is_some(), sources.unwrap_or_default());
     let if_known = |text: String| if has_sources { text } else { "unknown".into() };
     let member = |Member { name, voter }: &Member| match (group.leader.as_ref() == Some(name), voter) {
@@ -64,9 +66,14 @@ fn describe(Report { root, time, group, sources, nodes, traffic }: Report) -> St
         if_known(if names.is_empty() { "none".into() } else { format!("{}: {}", names.len(), some_of(&names)) })
     };
     let (share, limit) = (traffic.share * 100.0, traffic.limit * 100.0);
+    let vault = match (vault, vault_failure) {
+        (None, _) => "none, so a restore would take coverage back".into(),
+        (Some(vault), why) => vault + &why.map_or(String::new(), |why| format!(": {why}")),
+    };
     let lines = [
         ("Asked", format!("{root} at {}", rfc3339(time))),
         ("Roots", group.members.iter().map(member).collect::<Vec<_>>().join(", ")),
+        ("Vault", vault),
         ("Depots", if_known(format!("{} of {} current", sources.iter().filter(|it| !it.stale).count(), sources.len()))),
         ("Stale", those(|source| source.stale)),
         ("Moved", those(|source| source.hub != source.home)),

@@ -168,7 +168,9 @@ impl Root {
     /// The part of being sure that needs no time. The barrier brings the leader's clocks, which a follower goes by.
     pub(super) async fn pass_barrier(&self) -> Result<Sure, ApiError> {
         let barrier = self.group.barrier(PATIENCE).await.map_err(unavailable)?;
-        let (clock, told, earlier): (_, Told, _) = postcard::from_bytes(&barrier.stamp).map_err(ApiError::internal)?;
+        let (clock, told, earlier, unread_vault): (_, Told, _, Option<String>) =
+            postcard::from_bytes(&barrier.stamp).map_err(ApiError::internal)?;
+        unread_vault.map_or(Ok(()), |why| Err(ApiError::unavailable(why)))?;
         self.leaders.lock().hear(clock, barrier.asked, Instant::now());
         self.leaders.lock().hear_of_earlier(earlier, barrier.asked);
         let (leads, mut keeper) = (self.leads(), self.clock.lock());
@@ -211,6 +213,9 @@ impl Root {
             Outcome::NotFound => Err(ApiError::not_found("there is nothing by that name")),
             Outcome::Refused(problems) => Err(ApiError::bad_request(problems)),
             Outcome::Unauthorized => Err(ApiError::unauthorized()),
+            Outcome::Awaiting(hubs) if hubs.is_empty() => Err(ApiError::unavailable(
+                "no change can be made until the restored roots have written their state to the vault",
+            )),
             Outcome::Awaiting(hubs) => Err(ApiError::unavailable(format!(
                 "no change can be made until the roots have all those from before they were restored, and these hubs may hold \
                  some: {}. Connect them, or name any that is gone for good with `tiertrack catalog give-up`",

@@ -52,6 +52,11 @@ impl KeptHistory {
         }
     }
 
+    /// Whether this root has ever been part of a network.
+    pub fn exists(&self) -> bool {
+        HistoryFile::path_in(&self.tls).exists()
+    }
+
     /// Reads the whole file.
     pub async fn revocations(&self) -> Revocations {
         let tls = self.tls.clone();

@@ -1,47 +1,38 @@
 //! What a root does while it leads: it runs a [`Sequencer`], and proposes the commands that come out of it.
 //!
 //! It has one batch of commands in flight at a time, which keeps them in order. What arrives meanwhile is the next
-//! batch, so batches grow with the load.
+//! batch, so batches grow with the load. A [`Shipper`] makes them, and holds each until the vault has it.
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
 use bytes::Bytes;
-use futures_util::FutureExt;
 use futures_util::future::{Fuse, FusedFuture};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tiertrack_group::{Leader, Question};
-use tiertrack_protocol::history::Revocations;
-use tiertrack_protocol::{Traffic, Tuning};
-use tiertrack_query::Time;
-use tiertrack_root::Timekeeper;
-use tiertrack_root::{Change, Command, LeaderClock, Sequencer};
+use tiertrack_protocol::Traffic;
+use tiertrack_root::vault::Shipper;
+use tiertrack_root::{Change, Command, LeaderClock, Sequencer, Timekeeper};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::Root;
-use super::handle::{LeaderRequest, blocking};
+use super::handle::LeaderRequest;
 use super::leaders::Leaders;
+use super::succession::Succession;
 use crate::clock;
-use crate::http::hash_token;
 
-/// Commands in one entry. Nothing can read the state while an entry is applied.
-const MOST_IN_BATCH: usize = 64;
 /// Operators' changes that may wait their turn.
 const MOST_CHANGES: usize = 64;
-/// Routine reports are proposed no more often than this. Each entry costs a sync on every root, and snapshots are counted
-/// in entries, so one for each of 400 reports a second would mean a snapshot every ten seconds.
-const ROUTINE_SPACING: Duration = Duration::from_millis(25);
 /// A leader that cannot commit for this long starts again. The slowest command takes a second or two.
-const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
 const BARRIER_PATIENCE: Duration = Duration::from_secs(1);
-const SHORTEST_TOKEN: usize = 16;
 
 /// What the hubs' port and the leader show to each other, and to the rest of the process.
 pub(super) struct SharedStatus {
@@ -51,11 +42,14 @@ pub(super) struct SharedStatus {
     pub id: AtomicU64,
     pub traffic: Mutex<Traffic>,
     pub leaders: Arc<Mutex<Leaders>>,
+    /// Why no root may answer if this one leads: the vault may have a later state. That ends once any leader has looked.
+    pub unread_vault: Mutex<Option<String>>,
 }
 
 impl SharedStatus {
-    pub fn new() -> SharedStatus {
+    pub fn new(vault: Option<&tiertrack_archive::Location>) -> SharedStatus {
         SharedStatus {
+            unread_vault: Mutex::new(vault.map(|at| format!("reading the vault at {at}"))),
             epoch: Mutex::new(0),
             id: AtomicU64::new(rand::random()),
             traffic: Mutex::default(),
@@ -63,49 +57,29 @@ impl SharedStatus {
         }
     }
 
-    /// The leader's clocks, for a read barrier to carry back.
+    pub fn is_leading(&self) -> bool {
+        *self.epoch.lock() != 0
+    }
+
+    /// The leader's clocks, and `unread_vault`, for a read barrier to carry back.
     pub fn stamp(&self, wall: &Mutex<Timekeeper>) -> Vec<u8> {
         let now = clock::now();
         let clock = LeaderClock { epoch: *self.epoch.lock(), mono: now.mono };
         let earlier = self.leaders.lock().at(std::time::Instant::now());
-        postcard::to_stdvec(&(clock, wall.lock().told(now), earlier)).expect("numbers can be serialised")
+        let stamp = (clock, wall.lock().told(now), earlier, self.unread_vault.lock().clone());
+        postcard::to_stdvec(&stamp).expect("plain data can be serialised")
     }
 }
 
-/// What to found the network with, if it falls to this root.
-#[derive(Clone)]
-pub(super) struct Founding {
-    pub fleet: PathBuf,
-    pub token_file: PathBuf,
-    pub tuning: Tuning,
-}
-
-impl Founding {
-    /// It takes seconds for a large fleet.
-    fn commands(&self, revoked: &Revocations, time: impl FnOnce() -> Time) -> anyhow::Result<Vec<Command>> {
-        let path = self.token_file.display();
-        let token = std::fs::read_to_string(&self.token_file).with_context(|| format!("cannot read {path}"))?;
-        ensure!(token.trim().len() >= SHORTEST_TOKEN, "the token in {path} needs {SHORTEST_TOKEN} characters or more");
-        let admin = hash_token(token.trim());
-        ensure!(!revoked.tokens.contains(&admin), "the token in --token-file has been revoked; put a new one there");
-        let catalog = {
-            let folder = tiertrack_query::Founding::read(&self.fleet)?;
-            folder.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
-            Box::new(folder.catalog)
-        };
-        tiertrack_root::State::check_founding(&catalog)?;
-        Ok(Command::Found { catalog, tuning: self.tuning, admin, time: time() }.founding_parts())
-    }
-}
-
-/// A command, and who waits for its outcome.
-type Proposal = (Command, Option<oneshot::Sender<Bytes>>);
+/// Who waits for a command's outcome.
+type Asker = oneshot::Sender<Bytes>;
+type Proposal = (Command, Option<Asker>);
 
 pub(super) struct Leadership {
     pub root: Root,
     pub questions: mpsc::Receiver<Question>,
     pub shared_status: Arc<SharedStatus>,
-    pub founding: Option<Founding>,
+    pub succession: Succession,
 }
 
 impl Leadership {
@@ -113,16 +87,7 @@ impl Leadership {
     pub async fn run(mut self) -> anyhow::Result<()> {
         loop {
             let leader = self.follow().await;
-            if !self.root.read(|state| state.is_founded()).await {
-                let founding = self.founding.clone().context("the network is new: give --fleet and --token-file")?;
-                let (revoked, root) = (self.root.history.revocations().await, self.root.clone());
-                let parts = blocking(move || founding.commands(&revoked, || root.now().wall.to_time())).await;
-                for part in parts.context("cannot found the network")? {
-                    // Whether it worked shows on the next turn.
-                    if !matches!(timeout(COMMIT_PATIENCE, self.root.group.propose(&leader, &[part])).await, Ok(Ok(_))) {
-                        break;
-                    }
-                }
+            if !self.succession.take_over(&self.root, &leader, &self.shared_status).await? {
                 continue;
             }
             tracing::info!(term = leader.term, "leading");
@@ -159,44 +124,52 @@ impl Leadership {
     async fn lead(&mut self, leader: &Leader) -> String {
         let (root, group) = (self.root.clone(), self.root.group.clone());
         let (epoch, own) = (rand::random_range(1..=u64::MAX), self.shared_status.id.load(Ordering::Relaxed));
-        let mut sequencer = self
-            .root
-            .read(move |state| Sequencer::with_timekeeper(epoch, own, clock::now(), state, &mut root.clock.lock()))
-            .await;
+        let begin = move |state: &_| {
+            let now = clock::now();
+            (Sequencer::with_timekeeper(epoch, own, now, state, &mut root.clock.lock()), Shipper::new(now.mono, state))
+        };
+        let (mut sequencer, mut queue) = self.root.read(begin).await;
         *self.shared_status.epoch.lock() = epoch;
 
-        let (mut queue, mut changes) = (VecDeque::<Proposal>::new(), VecDeque::<Proposal>::new());
+        let (mut changes, mut requests) = (VecDeque::<Proposal>::new(), FuturesUnordered::new());
         let commit = async |batch: Vec<Proposal>| {
             let (commands, askers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
             (timeout(COMMIT_PATIENCE, group.propose(leader, &commands)).await, askers)
         };
-        let (mut in_flight, mut leaders, mut proposed_at) = (pin!(Fuse::terminated()), group.leader(), Instant::now());
+        let (mut in_flight, mut leaders) = (pin!(Fuse::terminated()), group.leader());
         loop {
             while let Ok(question) = self.questions.try_recv() {
                 self.hear(&mut sequencer, question, &mut queue, &mut changes);
             }
-            queue.extend(sequencer.consult(clock::now(), &mut self.root.clock.lock()).map(|command| (command, None)));
+            // A write that has landed is not late, however late this task is.
+            while let Some(Some((ticket, answer))) = requests.next().now_or_never() {
+                queue.replied(clock::now().mono, ticket, answer);
+            }
+            queue.extend(sequencer.consult(clock::now(), &mut self.root.clock.lock()));
             let now = self.root.now();
             if sequencer.due_at() <= now.mono {
-                queue.extend(sequencer.tick(now).into_iter().map(|command| (command, None)));
+                queue.extend(sequencer.tick(now));
             }
             // Operators' changes are slow, so they are taken one at a time.
-            if in_flight.is_terminated() && queue.iter().all(|it| it.1.is_none()) {
-                queue.extend(changes.pop_front());
+            if in_flight.is_terminated()
+                && queue.held().all(|it| it.1.is_none())
+                && let Some((change, asker)) = changes.pop_front()
+            {
+                queue.push(change, asker);
             }
-            let mut wait = (sequencer.due_at() - now.mono).to_std();
-            if in_flight.is_terminated() && !queue.is_empty() {
-                let rest = ROUTINE_SPACING.saturating_sub(proposed_at.elapsed());
-                if rest.is_zero() || queue.len() >= MOST_IN_BATCH || !queue.iter().all(|it| it.0.is_routine()) {
-                    in_flight.set(commit(queue.drain(..queue.len().min(MOST_IN_BATCH)).collect()).fuse());
-                    proposed_at = Instant::now();
-                } else {
-                    wait = wait.min(rest);
-                }
+            if in_flight.is_terminated()
+                && let Some(batch) = queue.take_batch(now.mono)
+            {
+                in_flight.set(commit(batch).fuse());
+            }
+            for (ticket, request) in queue.requests(now.mono) {
+                let vault = self.succession.vault.as_ref().expect("a reign without a vault ships nothing");
+                requests.push(vault.serve(&self.root, request).map(move |answer| (ticket, answer)));
             }
             tokio::select! {
                 Some(question) = self.questions.recv() => self.hear(&mut sequencer, question, &mut queue, &mut changes),
-                () = sleep(wait) => {}
+                Some((ticket, answer)) = requests.next() => queue.replied(clock::now().mono, ticket, answer),
+                () = sleep((sequencer.due_at().min(queue.due_at()).max(now.mono) - now.mono).to_std()) => {}
                 _ = leaders.wait_for(|now| now.as_ref() != Some(leader)) => return "the leader has changed".into(),
                 (outcome, askers) = &mut in_flight => {
                     let outputs = match outcome {
@@ -206,8 +179,9 @@ impl Leadership {
                     };
                     for (applied, asker) in outputs.into_iter().zip(askers) {
                         sequencer.applied(&applied);
+                        queue.applied(&applied);
                         // So a clock that has been accepted is in use before its operator hears that.
-                        queue.extend(sequencer.consult(clock::now(), &mut self.root.clock.lock()).map(|command| (command, None)));
+                        queue.extend(sequencer.consult(clock::now(), &mut self.root.clock.lock()));
                         asker.into_iter().for_each(|asker| reply(asker, &applied.outcome));
                     }
                 }
@@ -220,13 +194,13 @@ impl Leadership {
         &self,
         sequencer: &mut Sequencer,
         question: Question,
-        queue: &mut VecDeque<Proposal>,
+        queue: &mut Shipper<Asker>,
         changes: &mut VecDeque<Proposal>,
     ) {
         match postcard::from_bytes(&question.body) {
             Ok(LeaderRequest::Forward(forward)) => {
                 let (commands, receipt) = sequencer.take(self.root.now(), forward);
-                queue.extend(commands.into_iter().map(|command| (command, None)));
+                queue.extend(commands);
                 reply(question.reply, &receipt);
             }
             Ok(LeaderRequest::Commit(command @ Command::Vetted { .. })) if changes.len() < MOST_CHANGES => {
@@ -234,7 +208,7 @@ impl Leadership {
             }
             // No token asks for this, but a root's own record.
             Ok(LeaderRequest::Commit(command @ Command::Admin { change: Change::RevokeAgain(_), .. })) => {
-                queue.push_back((command, Some(question.reply)));
+                queue.push(command, Some(question.reply));
             }
             Ok(LeaderRequest::Commit(
                 command @ (Command::Alarms(_)
@@ -242,13 +216,13 @@ impl Leadership {
                 | Command::Delivered(_)
                 | Command::HistoryOf(..)
                 | Command::HistoryShown { .. }),
-            )) => queue.push_back((command, Some(question.reply))),
+            )) => queue.push(command, Some(question.reply)),
             _ => {}
         }
     }
 }
 
 /// The asker may have given up.
-fn reply(asker: oneshot::Sender<Bytes>, answer: &impl Serialize) {
+fn reply(asker: Asker, answer: &impl Serialize) {
     asker.send(postcard::to_stdvec(answer).expect("plain data").into()).ok();
 }

@@ -31,7 +31,9 @@ mod metrics;
 mod peers;
 mod registrar;
 mod scans;
+mod succession;
 mod trends;
+pub mod vault;
 mod vetting;
 
 use std::net::SocketAddr;
@@ -41,6 +43,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use futures_util::future::OptionFuture;
 use tiertrack_group::{Config, Group};
 use tiertrack_protocol::Tuning;
 use tiertrack_root::Timekeeper;
@@ -51,9 +54,11 @@ use tokio::task::JoinSet;
 pub(crate) use self::api::preconditions::revision;
 pub use self::handle::{Root, Sure};
 use self::hubs::Hubs;
-use self::leader::{Founding, Leadership, SharedStatus};
+use self::leader::{Leadership, SharedStatus};
 use self::peers::Peers;
 use self::registrar::Registrar;
+use self::succession::{Founding, Succession};
+use self::vault::Vault;
 use crate::enrolment::Desk;
 use crate::http::{self, Server};
 use crate::link::{Links, Listener, Remote};
@@ -95,6 +100,10 @@ pub struct Args {
     /// The hubs' --archive. A root never reads it. Without this, a new network archives nothing until most hubs have named the same one.
     #[arg(long, value_name = "URL")]
     archive: Option<tiertrack_archive::Location>,
+    /// Where the leader keeps a copy of the roots' log, so that losing every root loses nothing: file:///PATH or
+    /// s3://BUCKET/PREFIX. Give the same to every root. Hubs must not be able to write there.
+    #[arg(long, value_name = "URL")]
+    vault: Option<tiertrack_archive::Location>,
     /// A protocol setting to found the network with.
     #[arg(long, value_name = "KEY=VALUE")]
     tune: Vec<String>,
@@ -171,7 +180,9 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         "give each of the other roots once with --peer, and leave this one out"
     );
 
+    vault::keep_apart(args.vault.as_ref(), args.archive.as_ref())?;
     let dialer = args.node.dialer(Role::Root)?;
+    let vault = OptionFuture::from(args.vault.clone().map(Vault::open)).await.transpose()?;
     let (desk, visits) = Desk::new();
     let identity = dialer.identity.clone();
     let listen = |address, role| {
@@ -187,7 +198,8 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     };
     let server = Server::bind(&args.node.http)?.with_room_for(feed::MOST_SCREENS);
 
-    let (peers, shared_status) = (Arc::new(Peers::new(dialer.clone())), Arc::new(SharedStatus::new()));
+    let (peers, shared_status) =
+        (Arc::new(Peers::new(dialer.clone())), Arc::new(SharedStatus::new(args.vault.as_ref())));
     let keeper =
         Timekeeper::new(&args.node.name, others.len() + 1, crate::clock::now(), kept_time::load(&args.node.tls));
     let clock = Arc::new(parking_lot::Mutex::new(keeper));
@@ -229,8 +241,9 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     let mut duties = JoinSet::new();
     duties.spawn_on(peers.serve(peer_port, root.clone()), consensus.handle());
     duties.spawn_on(hubs::send_heartbeats(root.clone(), shared_status.clone(), receive), consensus.handle());
+    let succession = Succession { founding, vault: vault.clone() };
     let leadership = consensus
-        .spawn(Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), founding }.run());
+        .spawn(Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), succession }.run());
     let routes = api::router(root.clone(), registry).merge(super::page::router(false));
     duties.spawn(server.serve(http::unready_if_damaged(routes, dialer.identity.clone())));
     duties.spawn(root.clone().log_trouble());
@@ -249,13 +262,17 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         duties.spawn(alertmanager.deliver(root.clone(), page.clone()));
     }
 
-    let hubs = Hubs { root, links, shared_status, outputs, inquirers, receipts };
+    let hubs = Hubs { root: root.clone(), links, shared_status: shared_status.clone(), outputs, inquirers, receipts };
     tokio::select! {
         outcome = hubs.run(|| listen(args.listen, Role::Hub)) => outcome?,
         outcome = leadership => return outcome.map_err(|panic| tiertrack_group::Error::Restart(panic.to_string()))?,
         outcome = &mut member => return Ok(outcome??),
         Some(Err(panic)) = duties.join_next() => bail!(tiertrack_group::Error::Restart(panic.to_string())),
-        () = stop => group.stop(),
+        () = stop => {}
     }
-    Ok(member.await??)
+    let vault = vault.filter(|_| shared_status.is_leading());
+    group.stop();
+    member.await??;
+    OptionFuture::from(vault.as_ref().map(|vault| vault.write_last_state(&root))).await;
+    Ok(())
 }

@@ -242,6 +242,7 @@ fn an_alert_from_after_a_backup_is_resolved_by_the_restored_roots_once_its_troub
     // The restored roots cannot tell that it is over until its depot is back.
     network.kill("d2");
     network.wipe("r1");
+    network.empty_vault();
     sensors.set("door2", 0.0);
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
     succeeded(network.cli("r1", &["restore", "roots.backup", "--name", "r1", "--data", data, "--tls", tls]));

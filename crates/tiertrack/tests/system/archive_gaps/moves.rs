@@ -76,6 +76,7 @@ fn so_is_a_stay_between_founding_the_roots_anew_and_a_move() {
     let found_anew = |network: &mut Network| {
         network.node_mut("r1").command.push("--trust-disk".into());
         network.wipe("r1");
+        network.empty_vault();
         network.restart("r1");
     };
     a_stay_under_new_roots_is_named_while_its_depot_is_away(found_anew, move_to_a_third_depot);
@@ -222,6 +223,7 @@ fn restore(network: &mut Network) {
 
 fn restore_from(network: &mut Network, backup: &str) {
     network.wipe("r1");
+    network.empty_vault();
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
     succeeded(
         network.cli("r1", &["restore", backup, "--name", "r1", "--data", data, "--tls", tls, "--let-coverage-go-back"]),

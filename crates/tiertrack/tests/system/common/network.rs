@@ -37,6 +37,10 @@ impl Network {
         Self::start_with(write_fleet, &["--no-sensors"])
     }
 
+    pub fn start_without_vault() -> Self {
+        Self::start_with(write_fleet, &["--no-sensors", "--no-vault"])
+    }
+
     /// The fleet that `fleet` writes into a folder, with these options of `up`.
     pub fn start_with(fleet: impl FnOnce(&Path), options: &[&str]) -> Self {
         Self::start_program(PROGRAM, fleet, options)
@@ -151,6 +155,13 @@ impl Network {
         self.kill(name);
         fs::remove_dir_all(&self.node(name).data).unwrap();
         fs::create_dir(&self.node(name).data).unwrap();
+    }
+
+    /// Call while no root runs.
+    pub fn empty_vault(&self) {
+        let vault = self.path("network/vault");
+        fs::remove_dir_all(&vault).ok();
+        fs::create_dir(vault).unwrap();
     }
 
     /// Kills a node and runs its `command` from another folder. It does not wait until the node is ready.

@@ -1,4 +1,4 @@
-//! A real S3 server: `rclone serve s3`, which checks signatures and keeps its objects in a folder.
+//! A real S3 server, which checks signatures. `rclone serve s3` keeps its objects as files in a folder. MinIO honours create-if-absent.
 
 use std::fs;
 use std::net::TcpStream;
@@ -16,7 +16,8 @@ const SECRET: &str = "secret-key";
 
 pub struct S3 {
     server: Option<Group>,
-    address: String,
+    is_minio: bool,
+    pub address: String,
     _ports: Ports,
     scratch: TempDir,
 }
@@ -25,10 +26,18 @@ impl S3 {
     pub const URL: &str = "s3://bucket/cold/chain";
 
     pub fn start() -> S3 {
+        S3::start_either(false)
+    }
+
+    pub fn start_minio() -> S3 {
+        S3::start_either(true)
+    }
+
+    fn start_either(is_minio: bool) -> S3 {
         let (mut ports, scratch) = (Ports::default(), tempfile::tempdir().unwrap());
         fs::create_dir(scratch.path().join("bucket")).unwrap();
         let address = format!("127.0.0.1:{}", ports.take(1).unwrap());
-        let mut s3 = S3 { server: None, address, _ports: ports, scratch };
+        let mut s3 = S3 { server: None, is_minio, address, _ports: ports, scratch };
         s3.restart();
         s3
     }
@@ -39,10 +48,16 @@ impl S3 {
 
     pub fn restart(&mut self) {
         self.stop();
-        let mut command = outside(&["rclone"]);
-        command.args(["serve", "s3", "--addr", &self.address, "--auth-key", &format!("{KEY},{SECRET}")]);
+        let mut command = outside(&[if self.is_minio { "minio" } else { "rclone" }]);
+        if self.is_minio {
+            command.args(["server", "--quiet", "--address", &self.address]).env("HOME", self.scratch.path());
+            command.envs([("MINIO_ROOT_USER", KEY), ("MINIO_ROOT_PASSWORD", SECRET)]);
+            command.envs([("MINIO_BROWSER", "off"), ("MINIO_UPDATE", "off")]).stdout(Stdio::null());
+        } else {
+            command.args(["serve", "s3", "--addr", &self.address, "--auth-key", &format!("{KEY},{SECRET}")]);
+        }
         self.server = Some(Group::spawn(command.arg(self.scratch.path()).stderr(Stdio::null())));
-        until("rclone listens", || TcpStream::connect(&self.address).is_ok());
+        until("the server listens", || TcpStream::connect(&self.address).is_ok());
     }
 
     /// Where the server keeps what is under [`Self::URL`].

@@ -184,6 +184,7 @@ fn sources(answers: &Value) -> &[Value] {
 /// Founds the first root from a sample's backup.
 fn migrate_backup(network: &Network, sample: &Path) {
     let (root, file) = (network.node("r1"), sample.join("roots.backup"));
+    network.empty_vault();
     // Releases before 0.3.0 kept no such record.
     for record in ["revocations", "r1.tls/revocations"].map(|it| sample.join(it)).iter().filter(|it| it.exists()) {
         fs::copy(record, root.tls.join("revocations")).unwrap();
@@ -231,6 +232,7 @@ fn a_roots_folder_that_depots_cannot_complete_is_refused_until_it_is_called_a_re
         let mut network = Network::start_with(|fleet| copy(&sample.join("fleet"), fleet), &["--no-sensors"]);
         HUBS.into_iter().for_each(|hub| network.kill(hub));
         network.wipe("r1");
+        network.empty_vault();
         let data = network.node("r1").data.to_str().unwrap().to_owned();
         copy(&sample.join("r1"), data.as_ref());
         fs::copy(sample.join("witness"), network.node("r1").tls.join("witness")).unwrap();

@@ -44,6 +44,7 @@ impl Upgrade {
     pub fn of(sample: &Path) -> Upgrade {
         let (mut network, expected) = (Network::start_with(write_fleet, &OPTIONS), Expected::of(sample));
         network.down(Signal::TERM);
+        network.empty_vault();
         for node in ROOTS.into_iter().chain(HUBS).chain(DEPOTS) {
             network.node_mut(node).pid = None;
             wipe_for_sample(&mut network, node);

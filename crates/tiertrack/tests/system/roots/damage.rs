@@ -84,6 +84,7 @@ fn a_root_whose_state_differs_under_valid_checksums_rebuilds_by_itself() {
     // A hub would have the depots adopted anew. That can drop the value before the states are first compared.
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     ROOTS.into_iter().for_each(|root| network.wipe(root));
+    network.empty_vault();
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
     succeeded(
         network

@@ -4,6 +4,7 @@ mod damage;
 mod restored_waits;
 mod revocations;
 pub mod rolling_forward;
+mod vault;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -302,6 +303,7 @@ fn a_backup_founds_the_group_again_and_depots_make_up_the_rest() {
     assert!(network.api("r1").get("/api/v1/answers").unwrap_err().to_string().contains("tiertrack restore"));
 
     ROOTS.into_iter().for_each(|root| network.wipe(root));
+    network.empty_vault();
     let (data, tls) = (network.node("r2").data.to_str().unwrap(), network.node("r2").tls.to_str().unwrap());
     let restore = |file| network.cli("r2", &["restore", file, "--name", "r2", "--data", data, "--tls", tls]);
     let mut damaged = fs::read(network.path("saved")).unwrap();

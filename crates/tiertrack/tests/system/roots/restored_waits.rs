@@ -7,7 +7,7 @@ use crate::common::{Network, eventually, refusal, succeeded, until};
 
 /// Every depot is covered past the backup. Also returns how far.
 fn backed_up() -> (Network, i64) {
-    let network = Network::start();
+    let network = Network::start_without_vault();
     network.await_value("total", network.log("d3", "t3", 1.0));
     until("the root knows every node's certificate", || {
         let nodes = network.api("r1").get("/api/v1/nodes");

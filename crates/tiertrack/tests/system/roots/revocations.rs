@@ -38,7 +38,7 @@ fn assert_refused(output: Output, complaint: &str) {
 
 #[test]
 fn a_restore_revives_no_revoked_token_or_key_and_no_invitation() {
-    let mut network = Network::start();
+    let mut network = Network::start_without_vault();
     let (leaver, stayer) = (create_admin(&network, "leaver"), create_admin(&network, "stayer"));
     let invitation = succeeded(network.cli("r1", &["invite", "d1"]));
     succeeded(network.cli("r1", &["backup", "saved"]));
@@ -59,7 +59,7 @@ fn a_restore_revives_no_revoked_token_or_key_and_no_invitation() {
 
 /// Restores the one root that was down when a token was revoked, and starts none. Also returns that token.
 fn restore_a_root_that_missed_a_revocation(also_down: &[&str]) -> (Network, String) {
-    let mut network = Network::start_with(write_fleet, &["--no-sensors", "--roots", "3"]);
+    let mut network = Network::start_with(write_fleet, &["--no-sensors", "--roots", "3", "--no-vault"]);
     let leaver = create_admin(&network, "leaver");
     until("a depot knows it", || {
         Client::new(&network.node("d1").http, &leaver).stream("/api/v1/readings?sensor=t1").is_ok()
@@ -137,7 +137,7 @@ fn known_issue_a_revoked_token_works_if_most_roots_have_lost_their_history_and_t
 
 #[test]
 fn a_second_restore_keeps_a_revocation_that_no_hub_has_heard_of_though_the_root_has_no_history() {
-    let mut network = Network::start();
+    let mut network = Network::start_without_vault();
     succeeded(network.cli("r1", &["backup", "saved"]));
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     for expected in [json!([]), json!([{"serial": 77}])] {
@@ -152,7 +152,7 @@ fn a_second_restore_keeps_a_revocation_that_no_hub_has_heard_of_though_the_root_
 
 #[test]
 fn a_restore_with_no_record_of_revocations_keeps_no_token_unless_it_is_told_to() {
-    let mut network = Network::start();
+    let mut network = Network::start_without_vault();
     let leaver = create_admin(&network, "leaver");
     succeeded(network.cli("r1", &["backup", "saved"]));
     for (option, status) in [(&["--trust-backup"][..], 200), (&["--new-admin-token", "new.token"], 401)] {
@@ -178,7 +178,7 @@ fn a_restore_with_no_record_of_revocations_keeps_no_token_unless_it_is_told_to()
 
 #[test]
 fn the_record_of_a_network_that_was_founded_anew_does_not_pass_for_the_backups() {
-    let mut network = Network::start();
+    let mut network = Network::start_without_vault();
     let leaver = create_admin(&network, "leaver");
     succeeded(network.cli("r1", &["backup", "saved"]));
     network.api("r1").delete("/api/v1/tokens/leaver").unwrap();
@@ -212,7 +212,7 @@ fn the_record_of_a_network_that_was_founded_anew_does_not_pass_for_the_backups()
 
 #[test]
 fn a_machine_that_joined_after_the_backup_is_revoked_by_name_even_once_its_depot_is_retired() {
-    let mut network = Network::start();
+    let mut network = Network::start_without_vault();
     let join = |network: &Network, folder: &str| {
         let invitation = succeeded(network.cli("r1", &["invite", "d3"]));
         succeeded(network.cli("r1", &["join", invitation.trim(), "--dir", folder, "--timeout", "30s"]));

@@ -57,7 +57,7 @@ fn await_hubs(network: &Network) {
 /// Only the superuser can give files away, so for any other it shows nothing.
 #[test]
 fn what_the_superuser_restores_belongs_to_the_owner_of_the_roots_keys() {
-    let mut network = Network::start();
+    let mut network = Network::start_without_vault();
     succeeded(network.cli("r1", &["backup", "saved"]));
     let (data, tls) = (network.node("r1").data.clone(), network.node("r1").tls.clone());
     chown(&tls, Some(65_534), Some(65_534)).ok();
@@ -96,7 +96,7 @@ fn catalog(network: &Network) -> [Value; 5] {
 
 /// Changes everything after a backup, has the root `go_back`, and demands that nothing is undone.
 fn loses_no_change(go_back: impl FnOnce(&mut Network)) {
-    let mut network = Network::start();
+    let mut network = Network::start_without_vault();
     network.await_value("total", network.log("d3", "t3", 1.0));
     succeeded(network.cli("r1", &["backup", "saved"]));
     let (tokens, before) = (change_everything(&network), catalog(&network));
@@ -161,7 +161,7 @@ fn a_root_that_is_founded_anew_on_a_new_machine_takes_up_the_hubs_history() {
 
 #[test]
 fn a_sensor_that_is_added_after_a_restore_inherits_no_readings_of_an_earlier_one() {
-    let mut network = Network::start();
+    let mut network = Network::start_without_vault();
     network.await_value("total", network.log("d3", "t3", 1.0));
     succeeded(network.cli("r1", &["backup", "saved"]));
     apply(&network, &["t4"]);
@@ -195,7 +195,7 @@ fn a_sensor_that_is_added_after_a_restore_inherits_no_readings_of_an_earlier_one
 
 #[test]
 fn changes_get_503_until_the_hubs_are_back_and_a_newer_sensor_misses_no_window() {
-    let mut network = Network::start();
+    let mut network = Network::start_without_vault();
     network.await_value("total", network.log("d3", "t3", 1.0));
     succeeded(network.cli("r1", &["backup", "saved"]));
     apply(&network, &["t4"]);
@@ -217,7 +217,7 @@ fn changes_get_503_until_the_hubs_are_back_and_a_newer_sensor_misses_no_window()
 /// The root takes what `d1` says that it had from the dead hub's part, which `d2` keeps alive.
 #[test]
 fn a_sensor_from_after_the_backup_is_subtracted_once_when_its_depot_moves() {
-    let mut network = Network::start();
+    let mut network = Network::start_without_vault();
     network.log("d2", "t2", 10.0);
     network.await_value("total", network.log("d1", "t1", 1.0));
     succeeded(network.cli("r1", &["backup", "saved"]));
@@ -237,7 +237,7 @@ fn a_sensor_from_after_the_backup_is_subtracted_once_when_its_depot_moves() {
 
 #[test]
 fn a_sensors_history_is_asked_of_the_depot_that_it_moved_to_before_a_restore() {
-    let mut network = Network::start();
+    let mut network = Network::start_without_vault();
     add(&network, "d1", &["t4"]);
     network.await_source("d1", "knows the sensor", |source| source["fleet"] != 0);
     succeeded(network.cli("r1", &["backup", "saved"]));
@@ -272,7 +272,7 @@ fn hold(network: &mut Network) {
 /// Its last steps are those of the operations guide.
 #[test]
 fn a_held_depots_remedy_keeps_its_notes_and_the_readings_of_sensors_that_have_left() {
-    let mut network = Network::start();
+    let mut network = Network::start_without_vault();
     network.api("r1").put("/api/v1/rules/warm", &json!({"when": "value > 80", "for": "5s"})).unwrap();
     apply(&network, &["gone", "van"]);
     succeeded(network.cli("r1", &["backup", "saved"]));
@@ -319,7 +319,7 @@ fn a_held_depots_remedy_keeps_its_notes_and_the_readings_of_sensors_that_have_le
 /// Its last steps are those of the operations guide.
 #[test]
 fn a_depot_whose_sensor_is_in_no_history_is_held_and_then_counts_every_reading_once() {
-    let mut network = Network::start();
+    let mut network = Network::start_without_vault();
     network.await_value("total", network.log("d3", "t3", 1.0));
     succeeded(network.cli("r1", &["backup", "saved"]));
     apply(&network, &["t4"]);
@@ -353,7 +353,7 @@ fn a_depot_whose_sensor_is_in_no_history_is_held_and_then_counts_every_reading_o
 /// These are the steps of the control room's guide.
 #[test]
 fn a_deleted_querys_windows_are_read_from_a_backup_by_a_root_that_no_hub_knows() {
-    let mut network = Network::start();
+    let mut network = Network::start_without_vault();
     network.log("d3", "t3", 1.0);
     let export =
         |network: &Network| String::from_utf8(network.cli("r1", &["export", "windows", "readings"]).stdout).unwrap();

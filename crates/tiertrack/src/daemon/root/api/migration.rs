@@ -5,6 +5,7 @@ use axum::extract::State;
 use serde::Serialize;
 use tiertrack_root::Change;
 use tiertrack_root::alarms::STOP_WAITING;
+use tiertrack_root::vault::Standing;
 use utoipa::ToSchema;
 
 use super::{Admin, Refusal};
@@ -19,13 +20,23 @@ const MOST_NAMED: usize = 50;
 impl Root {
     /// Fails while an answer would move coverage back. Call once the root is sure.
     pub(in crate::daemon::root) async fn be_caught_up(&self) -> Result<(), ApiError> {
-        let why = self.glance(|state| state.is_catching_up().then(|| why_no_answer(state))).await;
+        let why =
+            self.glance(|state| (state.is_catching_up() || state.is_resuming()).then(|| why_no_answer(state))).await;
         why.map_or(Ok(()), |why| Err(ApiError::unavailable(why)))
     }
 }
 
 fn why_no_answer(state: &tiertrack_root::State) -> String {
     let hubs = match first_few(state.awaited_hubs().map(|(hub, _)| hub)) {
+        _ if state.vault() == (Standing::Loaded { has_heard_hubs: true }) => {
+            return "the restored roots are writing their state to the vault".to_owned();
+        }
+        hubs if state.is_resuming() => {
+            return format!(
+                "the roots have loaded the vault, and are waiting for over half the hubs to show that it was whole. Connect these, or \
+                 name any that is gone for good with `tiertrack catalog give-up`: {hubs}"
+            );
+        }
         hubs if hubs.is_empty() => hubs,
         hubs => format!(
             ". No depot can report until these hubs have been heard, or named with `tiertrack catalog give-up`: {hubs}"

@@ -11,6 +11,7 @@ use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 use tiertrack_protocol::answers::Status;
+use tiertrack_root::vault::Standing;
 use utoipa::ToSchema;
 
 use super::{Admin, Refusal, Viewer, leased};
@@ -73,8 +74,22 @@ pub(super) struct NetworkStatus {
     unsigned_to: Option<i64>,
     /// Later times than that, by name, for the depots whose logs or readings were then ahead.
     unsigned_ahead: std::collections::BTreeMap<String, i64>,
+    /// `whole` if losing every root now would lose nothing, and otherwise `behind`. It is null if the roots have no vault.
+    #[schema(value_type = Option<String>)]
+    vault: Option<&'static str>,
+    /// Why the vault is behind, if it has failed.
+    vault_failure: Option<String>,
     #[serde(flatten)]
     traffic: Status,
+}
+
+fn describe_vault(state: &tiertrack_root::State) -> (Option<&'static str>, Option<String>) {
+    let vault = match state.vault() {
+        Standing::None | Standing::Unread => None,
+        Standing::Loaded { .. } | Standing::Behind => Some("behind"),
+        Standing::Whole => Some("whole"),
+    };
+    (vault, state.vault_failure().map(str::to_owned))
 }
 
 /// The root group, the hubs, and traffic against the limit.
@@ -83,6 +98,7 @@ pub(super) struct NetworkStatus {
 pub(super) async fn status(State(root): State<Root>, _: Viewer) -> Json<NetworkStatus> {
     let (version, unsigned_to, unsigned_ahead, traffic) =
         root.read(|state| (state.version(), state.unsigned_to(), state.unsigned_ahead().clone(), state.status())).await;
+    let (vault, vault_failure) = root.glance(describe_vault).await;
     let (time, group, authorities) =
         (root.time(), root.group.status(), root.registrar.identity.authorities_of_archive());
     Json(NetworkStatus {
@@ -93,6 +109,8 @@ pub(super) async fn status(State(root): State<Root>, _: Viewer) -> Json<NetworkS
         authorities,
         unsigned_to,
         unsigned_ahead,
+        vault,
+        vault_failure,
         traffic,
     })
 }

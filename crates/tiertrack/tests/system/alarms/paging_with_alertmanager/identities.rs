@@ -64,6 +64,7 @@ fn restored_roots_resolve_an_excursions_alert_that_has_other_labels_than_they_gi
     // The excursion is listed again only after the roots have first looked at Alertmanager's list.
     network.kill("d1");
     network.wipe("r1");
+    network.empty_vault();
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
     succeeded(network.cli("r1", &["restore", "roots.backup", "--name", "r1", "--data", data, "--tls", tls]));
     network.restart("r1");

@@ -4,6 +4,7 @@ use super::*;
 
 fn restore(network: &mut Network) {
     network.wipe("r1");
+    network.empty_vault();
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
     succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
     network.restart("r1");
@@ -92,6 +93,7 @@ fn a_mapping_from_before_a_restore_gives_way_to_one_that_was_applied_since() {
     });
     network.kill("d1");
     network.wipe("r1");
+    network.empty_vault();
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
     succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
     network.restart("r1");
@@ -148,6 +150,7 @@ fn found_anew_from_an_older_folder() -> (Network, Mosquitto) {
     map(&network.path("fleet"), "old");
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     network.wipe("r1");
+    network.empty_vault();
     network.node_mut("r1").command.push("--trust-disk".into());
     network.restart("r1");
     (network, broker)

@@ -1,0 +1,220 @@
+//! What every root knows of [the vault](crate::vault): how far the log has got, and whether the vault has it all.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_protocol::Token;
+use tiertrack_protocol::answers::AuditEntry;
+use tiertrack_protocol::history::{Act, Block, Revocations};
+use tiertrack_query::{HubId, Time};
+
+use super::State;
+use super::founding::in_parts;
+use super::gathering::Gathering;
+use crate::vault::{Position, deflate, inflate};
+use crate::{Change, Command};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// The last leader had no vault.
+    #[default]
+    None,
+    /// The state is a backup's, and no leader has looked for a later one.
+    Unread,
+    /// The state is the vault's, and nothing has counted since. Nothing does until the vault is whole again, or has failed.
+    Loaded {
+        has_heard_hubs: bool,
+    },
+    Behind,
+    Whole,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum VaultStep {
+    /// A leader's first command, which is not shipped. Nothing of an earlier leader's can commit after it. With a vault, it has
+    /// a number for the group, in case that needs one.
+    Reign { group: Option<u64> },
+    /// What follows has not been shipped.
+    Gap { reign: u64 },
+    /// Why the vault is behind.
+    Failed(String),
+    /// The vault has all that came before.
+    Whole,
+    /// A part of a state that takes the place of this one. It is not shipped.
+    Part { number: usize, is_last: bool, bytes: Arc<[u8]> },
+}
+
+impl VaultStep {
+    pub(crate) fn parts_of(state: &State) -> Vec<Command> {
+        let part = |number, is_last, bytes| Command::Vault(VaultStep::Part { number, is_last, bytes });
+        in_parts(&deflate(&state.snapshot()), part)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct VaultRecord {
+    standing: Standing,
+    failure: Option<String>,
+    /// That of the last command.
+    position: Position,
+    /// The group and reign of the next.
+    writer: (u64, u64),
+    /// These roots were restored, and have yet to take the vault over from those that were lost.
+    is_heir: bool,
+    /// The state came from the vault, and no node has shown that it lacked anything.
+    was_loaded: bool,
+}
+
+impl VaultRecord {
+    pub fn count_command(&mut self) {
+        if self.standing != Standing::Unread {
+            let (group, reign) = self.writer;
+            self.position = Position { group, reign, commands: self.position.commands + 1 };
+        }
+    }
+
+    pub fn note_restore(&mut self) {
+        // What it has applied since a load is no reason to prefer it to the vault.
+        let position = if self.is_loaded() { Position { group: 1, ..Position::default() } } else { self.position };
+        let (standing, writer) = (Standing::Unread, self.writer);
+        *self = VaultRecord { standing, position, writer, is_heir: true, ..VaultRecord::default() };
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        matches!(self.standing, Standing::Loaded { .. })
+    }
+
+    pub fn was_loaded(&self) -> bool {
+        self.was_loaded
+    }
+
+    pub fn hear_hubs(&mut self) {
+        if let Standing::Loaded { has_heard_hubs } = &mut self.standing {
+            *has_heard_hubs = true;
+        }
+    }
+}
+
+impl State {
+    pub fn vault(&self) -> Standing {
+        self.vault.standing
+    }
+
+    /// Why it is behind, if it has failed.
+    pub fn vault_failure(&self) -> Option<&str> {
+        self.vault.failure.as_deref().filter(|_| self.vault() == Standing::Behind)
+    }
+
+    pub fn vault_position(&self) -> Position {
+        self.vault.position
+    }
+
+    /// The group and reign of the next command.
+    pub fn vault_writer(&self) -> (u64, u64) {
+        self.vault.writer
+    }
+
+    pub(crate) fn is_heir_to_the_vault(&self) -> bool {
+        self.vault.is_heir
+    }
+
+    /// While the vault is whole this changes nothing but the reign, so whoever replays the log needs no more than that.
+    pub(super) fn begin_reign(&mut self, group: Option<u64>) {
+        self.founding_parts.clear();
+        let VaultRecord { standing, writer, .. } = self.vault;
+        let is_new = standing == Standing::Unread || writer.0 == 0;
+        self.vault.writer = (group.filter(|_| is_new).map_or(writer.0, |it| it.max(writer.0 + 1)), writer.1 + 1);
+        match (standing, group) {
+            (Standing::Whole | Standing::Loaded { .. }, Some(_)) => {}
+            (Standing::None | Standing::Unread, Some(_)) => self.vault.standing = Standing::Behind,
+            (Standing::None | Standing::Unread, None) => self.vault.standing = Standing::None,
+            // The last leader may have shipped the end of a gap, and failed before that was applied.
+            (_, Some(_)) => self.leave_the_vault(Standing::Behind),
+            (_, None) => self.leave_the_vault(Standing::None),
+        }
+    }
+
+    /// Stands for the [`VaultStep::Reign`]s before some commands from the vault.
+    pub fn replay_reign(&mut self, reign: u64) {
+        self.vault.writer.1 = reign;
+    }
+
+    pub(super) fn take_vault_step(&mut self, step: VaultStep) {
+        match step {
+            VaultStep::Reign { .. } | VaultStep::Part { .. } => unreachable!("it has no place in the shipped log"),
+            VaultStep::Gap { reign } => {
+                self.vault.writer.1 = reign;
+                self.leave_the_vault(Standing::Behind);
+            }
+            VaultStep::Failed(why) => self.vault.failure = Some(why),
+            VaultStep::Whole => {
+                (self.vault.standing, self.vault.failure, self.vault.is_heir) = (Standing::Whole, None, false);
+                self.gather();
+            }
+        }
+    }
+
+    fn leave_the_vault(&mut self, standing: Standing) {
+        self.vault.standing = standing;
+        self.record(self.entry(String::new(), self.ticked_at.unwrap_or(0), Act::Unshipped));
+        self.gather();
+    }
+
+    pub(super) fn take_part_of_state(&mut self, number: usize, is_last: bool, bytes: Arc<[u8]>) {
+        let snapshot = self.gather_part(number, is_last, bytes).and_then(|whole| inflate(&whole));
+        if let Some(Ok(state)) = snapshot.as_deref().map(State::restore) {
+            *self = state;
+        }
+    }
+
+    /// Call once the vault has been replayed.
+    pub(crate) fn go_on_from_the_vault(&mut self, group: u64, time: Time) {
+        let (standing, position) = (Standing::Loaded { has_heard_hubs: false }, self.vault.position);
+        self.vault =
+            VaultRecord { standing, failure: None, position, writer: (group, 0), is_heir: true, was_loaded: true };
+        self.gathering.await_most_hubs();
+        self.pass_unknown_versions(time);
+        self.access.record(AuditEntry { time, who: "the roots".into(), what: "loaded the vault".into() });
+    }
+
+    /// Makes again the tokens and revocations of the state that this one replaces.
+    pub(crate) fn carry_over(&mut self, tokens: &[(String, Token)], revocations: &Revocations, time: Time) {
+        let known = self.revocations();
+        let is_new = |token: &Token| self.authorize(&token.hash).is_none() && !known.tokens.contains(&token.hash);
+        let new = tokens.iter().filter(|it| is_new(&it.1)).cloned();
+        let mut changes = Vec::from_iter(new.map(|(name, token)| Change::CreateToken { name, token }));
+        let revoked = revocations.without(&known);
+        changes.extend((revoked != Revocations::default()).then_some(Change::RevokeAgain(revoked)));
+        changes.into_iter().for_each(|change| drop(self.change_at_once("restore".into(), time, change)));
+    }
+
+    /// Begins an epoch if these blocks, which a root has made, show that the vault was not whole.
+    pub(super) fn shows_a_gap(&mut self, blocks: &[Block]) -> bool {
+        let own = self.history();
+        let is_known = |block: &Block| {
+            own.place_for(block).and_then(|place| own.blocks().get(place)).is_some_and(|it| it.hash() == block.hash())
+        };
+        let proof = blocks.iter().find(|&block| self.vault.was_loaded && !is_known(block)).map(Block::tag);
+        proof.inspect(|tag| self.begin_epoch(tag ^ self.vault.writer.0)).is_some()
+    }
+
+    /// The vault has turned out to lack something, so this state is no better than a backup.
+    pub(crate) fn begin_epoch(&mut self, restore_id: u64) {
+        let standing = if self.vault.is_loaded() { Standing::Behind } else { self.vault.standing };
+        let (vault, time) =
+            (VaultRecord { standing, was_loaded: false, ..self.vault.clone() }, self.ticked_at.unwrap_or(0));
+        (0..self.hubs.len() as HubId).for_each(|hub| self.disconnect(hub));
+        self.branch(restore_id);
+        (self.vault, self.gathering) = (vault, Gathering::after_restore());
+        self.await_reports();
+        self.record_deferred();
+        let what = "began an epoch, since the vault lacks some of what the lost roots did".into();
+        self.access.record(AuditEntry { time, who: "the roots".into(), what });
+    }
+
+    /// Lost roots may have shown later versions, but none has ever applied a command for each microsecond since 1970.
+    fn pass_unknown_versions(&mut self, time: Time) {
+        self.skip_unrecorded_versions();
+        self.version = self.version.max((time.max(0) as u64).saturating_mul(1000).min(1 << 52));
+    }
+}

@@ -1,0 +1,156 @@
+//! What the first leader of a group goes on from: its own state, or the vault's.
+//!
+//! It only reads. So roots that are restored as a drill, and never hear from the hubs, leave the vault as it was.
+
+use tiertrack_protocol::history::Revocations;
+use tiertrack_protocol::{Role, Token, TokenHash};
+use tiertrack_query::Time;
+
+use super::names::Contents;
+use super::object::{Claim, read_log, read_state};
+use super::shipper::WINDOW;
+use super::{Name, Position, Standing, Unusable, VaultStep};
+use crate::{Command, State};
+
+/// The vault, for reading. Errors are sentences for the operator.
+pub trait Shelf {
+    /// The bytes of each, in order.
+    fn read(&mut self, names: &[Name]) -> Result<Vec<Vec<u8>>, String>;
+}
+
+/// What matters here of the leader's own state.
+pub struct Heir {
+    /// `None` if it has not been founded.
+    standing: Option<Standing>,
+    position: Position,
+    writer: (u64, u64),
+    ran_at: Option<Time>,
+    /// How its history begins.
+    network: u64,
+    tokens: Vec<(String, Token)>,
+    revocations: Revocations,
+}
+
+impl Heir {
+    pub fn of(state: &State) -> Heir {
+        Heir {
+            standing: state.is_founded().then(|| state.vault()),
+            position: state.vault_position(),
+            writer: state.vault_writer(),
+            ran_at: state.recorded_time(),
+            network: state.history().head().first,
+            tokens: state.tokens().map(|(name, it)| (name.to_owned(), it.token.clone())).collect(),
+            revocations: state.revocations(),
+        }
+    }
+
+    /// With the token that it would have been founded with.
+    pub fn with_founder(mut self, hash: TokenHash, time: Time) -> Heir {
+        self.tokens.push((format!("founded-{time}"), Token::new(hash, Role::Admin)));
+        self
+    }
+
+    /// Whether it must wait for a vault that cannot be read. Roots that have their state go on without.
+    pub fn needs_the_vault(&self) -> bool {
+        matches!(self.standing, None | Some(Standing::Unread))
+    }
+
+    /// Whether the vault may have a later state than its own, by a listing.
+    fn may_be_behind(&self, names: &[Name]) -> bool {
+        let contents = Contents::new(names);
+        // A leader that failed leaves up to a window of commands that were never applied.
+        let of_last_leader = contents.log_after(self.position).filter(|it| it.end().writer() == self.position.writer());
+        let is_overtaken = contents.end().writer() > self.writer || of_last_leader.count() > WINDOW;
+        match self.standing {
+            Some(Standing::Whole) => is_overtaken,
+            _ => self.needs_the_vault() && !names.is_empty(),
+        }
+    }
+
+    /// A number for a group that begins now.
+    pub fn group_after(names: &[Name], time: Time) -> u64 {
+        (Contents::new(names).end().group + 1).max(time.max(0) as u64)
+    }
+
+    /// The commands that give the roots the vault's state, to be proposed in order. There are none if their own is as good.
+    /// `names` are all that the vault lists, and `restore_id` is random.
+    pub fn inherit(
+        &self,
+        names: &[Name],
+        shelf: &mut impl Shelf,
+        time: Time,
+        restore_id: u64,
+    ) -> Result<Vec<Command>, Unusable> {
+        if !self.may_be_behind(names) {
+            return Ok(Vec::new());
+        }
+        let Some((mut state, is_whole)) = replay(names, shelf)? else { return Ok(Vec::new()) };
+        let is_anothers = !self.needs_the_vault() && state.history().head().first != self.network;
+        // A backup of roots that had no vault has no place in its log. It may be from after they went back to an earlier release.
+        let is_older = match self.position.group {
+            0 => state.recorded_time() < self.ran_at,
+            _ => state.vault_position() < self.position,
+        };
+        if is_anothers || is_older {
+            return Ok(Vec::new());
+        }
+        state.go_on_from_the_vault(Heir::group_after(names, time), time);
+        state.carry_over(&self.tokens, &self.revocations, time);
+        if !is_whole {
+            state.begin_epoch(restore_id);
+        }
+        Ok(VaultStep::parts_of(&state))
+    }
+}
+
+/// The state as far as the vault has it, and whether that is all that counted, for all that the vault can say.
+pub fn replay(names: &[Name], shelf: &mut impl Shelf) -> Result<Option<(State, bool)>, Unusable> {
+    let contents = &Contents::new(names);
+    let newest_state = contents.states().next().unwrap_or_default();
+    let last = contents.log_after(newest_state).next_back();
+    let claim = last.map(|name| read_log(name, &read_one(shelf, name)?).map(|it| it.0)).transpose()?;
+    let wanted = if let Some(Claim::WholeTo(to)) = claim { to.max(newest_state) } else { newest_state };
+    let mut first_failure = None;
+    for start in contents.states().take(2) {
+        match replay_from(start, wanted, contents, shelf) {
+            Ok(state) => {
+                first_failure.inspect(|why| tracing::warn!("in the vault, {why}; using the state before it"));
+                let is_passed =
+                    claim == Some(Claim::Behind) && last.is_some_and(|it| it.end() > state.vault_position());
+                let is_whole = matches!(state.vault(), Standing::Whole | Standing::Loaded { .. }) && !is_passed;
+                return Ok(Some((state, is_whole)));
+            }
+            Err(why @ Unusable::Damaged(Name::State(_))) if first_failure.is_none() => first_failure = Some(why),
+            Err(why @ Unusable::Store(_)) => return Err(why),
+            Err(why) => return Err(first_failure.unwrap_or(why)),
+        }
+    }
+    let lack = (wanted > Position::default()).then(|| Unusable::Missing(contents.lack(Position::default(), wanted)));
+    first_failure.or(lack).map_or(Ok(None), Err)
+}
+
+fn replay_from(
+    start: Position,
+    wanted: Position,
+    contents: &Contents,
+    shelf: &mut impl Shelf,
+) -> Result<State, Unusable> {
+    let chain = contents.chain(start);
+    let end = chain.last().map_or(start, |name| name.end());
+    if end < wanted {
+        return Err(Unusable::Missing(contents.lack(end, wanted)));
+    }
+    let mut state = read_state(Name::State(start), &read_one(shelf, Name::State(start))?)?;
+    for (&name, bytes) in chain.iter().zip(shelf.read(&chain).map_err(Unusable::Store)?) {
+        state.replay_reign(name.end().reign);
+        read_log(name, &bytes)?.1.into_iter().for_each(|command| drop(state.apply(command)));
+        if state.vault_position() != name.end() {
+            return Err(Unusable::Damaged(name));
+        }
+    }
+    Ok(state)
+}
+
+fn read_one(shelf: &mut impl Shelf, name: Name) -> Result<Vec<u8>, Unusable> {
+    shelf.read(&[name]).map_err(Unusable::Store)?.pop().ok_or(Unusable::Damaged(name))
+}

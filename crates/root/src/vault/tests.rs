@@ -1,0 +1,273 @@
+//! A leader, a state and a store, in virtual time. The simulator has the same with hubs and depots.
+
+use std::collections::BTreeMap;
+
+use tiertrack_protocol::time::Mono;
+use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub};
+
+use super::*;
+use crate::{Change, Command, LeaderClock, State};
+
+#[derive(Clone, Default)]
+struct Store(BTreeMap<Name, Vec<u8>>);
+
+impl Shelf for Store {
+    fn read(&mut self, names: &[Name]) -> Result<Vec<Vec<u8>>, String> {
+        Ok(names.iter().map(|name| self.0[name].clone()).collect())
+    }
+}
+
+impl Store {
+    fn names(&self) -> Vec<Name> {
+        self.0.keys().copied().collect()
+    }
+
+    fn load(&self) -> Result<(State, bool), String> {
+        replay(&self.names(), &mut self.clone()).map_err(|why| why.to_string())?.ok_or("it is empty".into())
+    }
+}
+
+struct Rig {
+    now: i64,
+    state: State,
+    shipper: Shipper<i64>,
+    store: Store,
+    /// What each request takes. They fail without.
+    delay: Option<i64>,
+    under_way: Vec<(i64, Option<Ticket>, Request)>,
+    /// How long each tagged command has waited.
+    waits: Vec<i64>,
+}
+
+fn founded() -> State {
+    let fleet = Fleet {
+        hubs: vec![FleetHub { name: "h".into(), address: None }],
+        depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+        ..Fleet::default()
+    };
+    let (catalog, mut state) = (Catalog::found(&fleet, &Default::default()).unwrap().into(), State::default());
+    state.apply(Command::Found { catalog, tuning: Default::default(), admin: [0; 32], time: 1 });
+    state
+}
+
+impl Rig {
+    fn new(state: State, store: Store, delay: i64) -> Rig {
+        let (shipper, delay) = (Shipper::new(Mono::ZERO, &state), Some(delay));
+        let mut rig = Rig { now: 0, state, shipper, store, delay, under_way: Vec::new(), waits: Vec::new() };
+        rig.elect();
+        rig
+    }
+
+    fn whole(delay: i64) -> Rig {
+        let mut rig = Rig::new(founded(), Store::default(), delay);
+        rig.run(3000);
+        assert_eq!(rig.state.vault(), Standing::Whole);
+        rig
+    }
+
+    /// What the last leader had sent still lands.
+    fn elect(&mut self) {
+        self.state.apply(Command::Vault(VaultStep::Reign { group: Some(Heir::group_after(&self.store.names(), 5)) }));
+        self.shipper = Shipper::new(Mono::from_millis(self.now), &self.state).with_log_between_states(100);
+        self.under_way.iter_mut().for_each(|it| it.1 = None);
+    }
+
+    /// There is a tick every 50 ms, and a command that cannot wait every 330.
+    fn run(&mut self, millis: i64) {
+        for at in self.now..self.now + millis {
+            let (now, clock) = (Mono::from_millis(at), LeaderClock { epoch: 1, mono: Mono::from_millis(at) });
+            let tick = Command::Tick { clock, root: 1, time: at, is_behind: false, lacks_time: false };
+            self.shipper.extend((at % 50 == 0).then_some(tick));
+            if at % 330 == 0 {
+                self.shipper.push(Command::RootLost(at as u64), Some(at));
+            }
+            for (_, ticket, request) in Vec::from_iter(self.under_way.extract_if(.., |it| it.0 <= at)) {
+                let reply = self.serve(request);
+                if let Some(ticket) = ticket {
+                    self.shipper.replied(now, ticket, reply);
+                }
+            }
+            for (command, tag) in self.shipper.take_batch(now).into_iter().flatten() {
+                self.shipper.applied(&self.state.apply(command));
+                self.waits.extend(tag.map(|since| at - since));
+            }
+            let requests = self.shipper.requests(now).into_iter();
+            self.under_way.extend(requests.map(|(ticket, it)| (at + self.delay.unwrap_or(0), Some(ticket), it)));
+        }
+        self.now += millis;
+    }
+
+    fn serve(&mut self, request: Request) -> Reply {
+        let object = match request {
+            _ if self.delay.is_none() => return Reply::Failed("it is down".into()),
+            Request::List => return Reply::Listed(self.store.names()),
+            Request::Delete(names) => return (self.store.0.retain(|name, _| !names.contains(name)), Reply::Done).1,
+            Request::Write(object) => object,
+            Request::WriteState => Object::of_state(&self.state),
+        };
+        self.store.0.entry(object.name).or_insert(object.to_bytes());
+        Reply::Done
+    }
+
+    /// The invariant: the vault has all that was applied, or says that it has not, or the history does.
+    fn check(&self) {
+        let Ok((loaded, is_whole)) = self.store.load() else { return assert_ne!(self.state.vault(), Standing::Whole) };
+        let has_all = loaded.vault_position() >= self.state.vault_position();
+        assert!(has_all && is_whole || self.state.vault() != Standing::Whole);
+        assert!(has_all || !is_whole || !loaded.history().has(self.state.history().head()), "a gap is hidden");
+        assert!(loaded.vault_position() != self.state.vault_position() || loaded.version() == self.state.version());
+    }
+
+    fn gaps(&self) -> usize {
+        self.state.history().changes().count()
+    }
+}
+
+#[test]
+fn a_command_waits_for_one_write_and_not_for_those_before_it() {
+    let mut rig = Rig::whole(100);
+    rig.waits.clear();
+    rig.run(10_000);
+    assert!(rig.waits.iter().all(|wait| (100..=121).contains(wait)), "{:?}", rig.waits);
+}
+
+#[test]
+fn a_new_leader_waits_for_nothing_more_and_its_predecessors_late_writes_are_passed_over() {
+    let mut rig = Rig::whole(600);
+    rig.delay = Some(100);
+    rig.elect();
+    rig.waits.clear();
+    rig.run(2000);
+    assert!(rig.waits.iter().all(|&wait| wait <= 121), "{:?}", rig.waits);
+    rig.under_way.clear();
+    rig.elect();
+    let (mut loaded, is_whole) = rig.store.load().unwrap();
+    loaded.apply(Command::Vault(VaultStep::Reign { group: Some(5) }));
+    assert!(is_whole && loaded.snapshot() == rig.state.snapshot() && rig.gaps() == 0);
+}
+
+#[test]
+fn a_vault_that_fails_hangs_or_is_slow_is_left_within_two_seconds_and_is_whole_after_its_return() {
+    for delay in [None, Some(1000), Some(12_000)] {
+        let mut rig = Rig::whole(5);
+        rig.delay = delay;
+        rig.run(60_000);
+        assert!(rig.state.vault_failure().is_some() && rig.gaps() == 1, "{delay:?}");
+        assert!(rig.waits.iter().all(|&wait| wait <= 2100), "{:?}", rig.waits);
+        rig.check();
+        rig.delay = Some(5);
+        rig.run(30_000);
+        assert_eq!((rig.state.vault(), rig.state.vault_failure()), (Standing::Whole, None));
+        rig.check();
+    }
+}
+
+#[test]
+fn no_order_of_delays_failures_and_elections_hides_a_gap() {
+    for seed in 0..40_u64 {
+        let mut rig = Rig::whole(5);
+        for step in 0..150_u64 {
+            let draw = xxhash_rust::xxh3::xxh3_64(&(seed << 32 | step).to_le_bytes());
+            match draw % 8 {
+                0 => rig.elect(),
+                1 | 2 => {
+                    rig.delay = [None, Some(900), Some(2500), Some(1), Some(100), Some(400)][(draw >> 8) as usize % 6]
+                }
+                _ => {}
+            }
+            rig.run((draw >> 16) as i64 % 700);
+            rig.check();
+        }
+    }
+}
+
+#[test]
+fn the_vault_keeps_two_states_and_the_log_since_the_older() {
+    let mut rig = Rig::whole(5);
+    rig.run(200_000);
+    let states = rig.store.0.keys().filter(|name| matches!(name, Name::State(_))).count();
+    assert!(states <= 3 && rig.store.0.len() < 700, "{states} of {}", rig.store.0.len());
+    rig.check();
+}
+
+#[test]
+fn each_damaged_or_missing_object_is_named_or_done_without() {
+    let mut rig = Rig::whole(5);
+    rig.run(15_000);
+    let (names, end) = (rig.store.names(), rig.store.load().unwrap().0.vault_position());
+    let mut named = 0;
+    // That the last object is gone can be known only to whoever wrote it.
+    for (name, is_gone) in names.iter().filter(|it| it.end() < end).flat_map(|name| [(name, true), (name, false)]) {
+        let mut store = rig.store.clone();
+        store.0.entry(*name).and_modify(|bytes| bytes[40] ^= 1);
+        store.0.retain(|other, _| other != name || !is_gone);
+        match store.load() {
+            Ok((state, is_whole)) => assert!(is_whole && state.vault_position() == end, "{name}"),
+            Err(why) => named += usize::from(why.contains(&name.to_string())),
+        }
+    }
+    let newest = names.iter().rfind(|name| matches!(name, Name::State(_))).unwrap().end();
+    assert_eq!(named, 2 * names.iter().filter(|it| it.end() > newest && it.end() < end).count());
+}
+
+#[test]
+fn a_vault_that_is_emptied_under_the_leader_is_found_out_and_filled_again() {
+    let mut rig = Rig::whole(5);
+    rig.store = Store::default();
+    rig.run(13_000);
+    assert_eq!((rig.state.vault(), rig.gaps()), (Standing::Whole, 1));
+    rig.check();
+}
+
+fn inherit(mut state: State, store: &Store) -> State {
+    let commands = Heir::of(&state).inherit(&store.names(), &mut store.clone(), 9, 77).unwrap();
+    commands.into_iter().for_each(|command| drop(state.apply(command)));
+    state
+}
+
+#[test]
+fn loaded_roots_write_nothing_until_they_have_heard_the_hubs_and_then_take_the_vault_over() {
+    let mut lost = Rig::whole(5);
+    let mut heir = Rig::new(inherit(State::default(), &lost.store), lost.store.clone(), 5);
+    heir.run(30_000);
+    assert!(heir.state.is_resuming() && heir.store.0 == lost.store.0 && heir.state.version() > lost.state.version());
+    let change = Change::GiveUpOnHubs(vec!["h".into()]);
+    heir.shipper.push(Command::Admin { who: "ann".into(), time: 9, change }, None);
+    heir.run(1000);
+    assert!(!heir.state.is_resuming() && heir.state.vault() == Standing::Whole && heir.gaps() == 0);
+    heir.check();
+
+    lost.store = heir.store.clone();
+    lost.run(30_000);
+    assert!(lost.state.vault_failure().unwrap().contains("other roots"));
+    assert!(lost.store.load().unwrap().0.vault_position() >= heir.state.vault_position());
+}
+
+#[test]
+fn roots_go_on_from_the_later_of_their_own_state_and_the_vaults() {
+    let mut rig = Rig::whole(5);
+    let copy = |state: &State| State::restore(&state.snapshot()).unwrap();
+    let restored = |state: &State| {
+        let mut state = copy(state);
+        state.branch(3);
+        state
+    };
+    let old = copy(&rig.state);
+    rig.run(5000);
+    assert!(inherit(copy(&old), &rig.store).is_resuming(), "every disk has gone back");
+    assert!(inherit(restored(&old), &rig.store).is_resuming());
+    assert!(inherit(restored(&rig.state), &rig.store).is_resuming());
+    assert!(!inherit(copy(&rig.state), &rig.store).is_resuming(), "they have only restarted");
+    rig.delay = None;
+    rig.run(5000);
+    assert_eq!(inherit(restored(&rig.state), &rig.store).vault(), Standing::Unread, "the backup is from a gap");
+}
+
+#[test]
+fn roots_that_have_their_own_state_leave_another_networks_vault_alone() {
+    let (other, mut own) = (Rig::whole(5), founded());
+    own.apply(Command::Vault(VaultStep::Reign { group: None }));
+    let mut rig = Rig::new(own, other.store.clone(), 5);
+    rig.run(30_000);
+    assert!(rig.store.0 == other.store.0 && rig.state.vault_failure().is_some());
+}

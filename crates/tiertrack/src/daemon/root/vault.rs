@@ -1,0 +1,150 @@
+//! Carries out what [`tiertrack_root::vault`] asks of the store.
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tiertrack_archive::{Error, Location, WriteOnce};
+use tiertrack_root::vault::{FOLDERS, Name, Object, Reply, Request, Shelf, Standing};
+use tokio::runtime::Handle;
+use tokio::time::{sleep, timeout};
+
+use super::Root;
+use super::handle::blocking;
+
+/// A write of the log that has not been answered is sent again after this long, since a store's slowest replies are
+/// unrelated to one another. All its tries fit in the two seconds that commands may wait.
+const TRY_AGAIN: Duration = Duration::from_millis(500);
+const TRIES: u32 = 3;
+/// For a listing, or an object of the log.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// For a state, which may have hundreds of megabytes.
+const PATIENCE_WITH_A_STATE: Duration = Duration::from_secs(300);
+/// How long a root that has its state puts off its work for the vault: as it starts, as it first leads, and as it stops.
+pub(super) const BRIEFLY: Duration = Duration::from_secs(1);
+const AT_A_STOP: Duration = Duration::from_secs(5);
+/// At 100 ms each, the log since a state is read in two seconds.
+const READS_AT_ONCE: usize = 64;
+/// Few enough to leave the store to the log's writes.
+const DELETES_AT_ONCE: usize = 8;
+
+#[derive(Clone)]
+pub(super) struct Vault {
+    pub location: Location,
+    store: Arc<WriteOnce>,
+    /// Not that of consensus, which TLS and checksums for a large state would hold up.
+    runtime: Handle,
+}
+
+/// Fails if whoever can write the archive could write the vault, or the other way round.
+pub fn keep_apart(vault: Option<&Location>, archive: Option<&Location>) -> anyhow::Result<()> {
+    let overlap =
+        vault.zip(archive).is_some_and(|(vault, archive)| vault.is_within(archive) || archive.is_within(vault));
+    ensure!(!overlap, "--vault and --archive must not be one within the other, since hubs must not reach the vault");
+    Ok(())
+}
+
+impl Vault {
+    /// Refuses a store that overwrites. One that is away is checked before its first write.
+    pub async fn open(location: Location) -> anyhow::Result<Vault> {
+        let unusable = || format!("cannot use the vault at {location}");
+        let store = Arc::new(WriteOnce::open(&location).with_context(unusable)?);
+        let vault = Vault { location: location.clone(), store, runtime: Handle::current() };
+        if let Ok(Err(error @ Error::Overwrites)) = timeout(2 * BRIEFLY, vault.store.check()).await {
+            bail!(anyhow::Error::from(error).context(unusable()));
+        }
+        Ok(vault)
+    }
+
+    /// Only for roots that have never had a vault. To any others, a folder that is not mounted must not pass for an empty one.
+    pub fn make_folder(&self) {
+        let make = |folder| DirBuilder::new().recursive(true).mode(0o700).create(folder);
+        if let Some(Err(error)) = self.location.folder().map(make) {
+            tracing::warn!(%error, "cannot make the vault's folder");
+        }
+    }
+
+    pub fn serve(&self, root: &Root, request: Request) -> impl Future<Output = Reply> + use<> {
+        let (vault, root) = (self.clone(), root.clone());
+        let work = self.runtime.spawn(async move {
+            match request {
+                Request::Write(object) => vault.write_promptly(object).await.map(|()| Reply::Done),
+                Request::WriteState => vault.write_state(root.read(Object::of_state).await).await.map(|()| Reply::Done),
+                Request::List => vault.list().await.map(Reply::Listed),
+                Request::Delete(names) => vault.delete(names).await.map(|()| Reply::Done),
+            }
+        });
+        async move { work.await.map_err(|panic| panic.to_string()).flatten().unwrap_or_else(Reply::Failed) }
+    }
+
+    pub async fn list(&self) -> Result<Vec<Name>, String> {
+        let mut names = Vec::new();
+        for folder in FOLDERS {
+            names.extend(within(PATIENCE, self.store.list(folder)).await?.iter().filter_map(|name| Name::parse(name)));
+        }
+        Ok(names)
+    }
+
+    /// Call once the last leader has stopped cleanly. A later release then has no log of this one's to replay.
+    pub async fn write_last_state(&self, root: &Root) {
+        let state = root.group.read(|state| (state.0.vault() == Standing::Whole).then(|| Object::of_state(&state.0)));
+        let Some(state) = state.filter(|_| !root.group.is_faulty()) else { return };
+        if !matches!(timeout(AT_A_STOP, self.write_state(state)).await, Ok(Ok(()))) {
+            tracing::warn!("the last state has not reached the vault, which has its log instead");
+        }
+    }
+
+    async fn write_promptly(&self, object: Object) -> Result<(), String> {
+        let (name, bytes) = encode(object).await;
+        let one_try = async |number: u32| {
+            if number > 0 {
+                sleep(number * TRY_AGAIN).await;
+            }
+            within(PATIENCE, self.store.create(&name, bytes.clone())).await
+        };
+        let (mut tries, mut outcome) = (FuturesUnordered::from_iter((0..TRIES).map(one_try)), Err(String::new()));
+        while outcome.is_err()
+            && let Some(next) = tries.next().await
+        {
+            outcome = next;
+        }
+        outcome
+    }
+
+    async fn write_state(&self, object: Object) -> Result<(), String> {
+        let (name, bytes) = encode(object).await;
+        // A store that has hung is given up on sooner, if the state is small. This allows for a megabyte a second.
+        let patience = PATIENCE + Duration::from_micros(bytes.len() as u64);
+        within(patience.min(PATIENCE_WITH_A_STATE), self.store.create(&name, bytes)).await
+    }
+
+    async fn delete(&self, names: Vec<Name>) -> Result<(), String> {
+        let delete = |name: Name| async move { within(PATIENCE, self.store.delete(&name.to_string())).await };
+        stream::iter(names).map(delete).buffer_unordered(DELETES_AT_ONCE).try_collect().await
+    }
+}
+
+/// It blocks.
+impl Shelf for Vault {
+    fn read(&mut self, names: &[Name]) -> Result<Vec<Vec<u8>>, String> {
+        let read = async |name: &Name| {
+            let patience = if matches!(name, Name::State(_)) { PATIENCE_WITH_A_STATE } else { PATIENCE };
+            within(patience, self.store.get(&name.to_string())).await.map(Vec::from)
+        };
+        self.runtime.block_on(stream::iter(names).map(read).buffered(READS_AT_ONCE).try_collect())
+    }
+}
+
+async fn encode(object: Object) -> (String, Bytes) {
+    (object.name.to_string(), blocking(|| object.to_bytes()).await.into())
+}
+
+async fn within<T>(patience: Duration, request: impl Future<Output = Result<T, Error>>) -> Result<T, String> {
+    let outcome = timeout(patience, request).await.map_err(|_| format!("it has not answered in {patience:.0?}"))?;
+    outcome.map_err(|error| if let Error::Store(error) = error { error.to_string() } else { error.to_string() })
+}
