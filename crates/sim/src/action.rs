@@ -7,6 +7,7 @@ use tiertrack_query::Millis;
 use tiertrack_root::{Change, Command};
 
 use super::clock::EPOCH;
+use super::control::VaultFault;
 use super::delivery::{Delivery, Disorder};
 use super::excursions::Rule;
 use super::hub_disks::DiskFault;
@@ -173,8 +174,13 @@ pub enum Action {
     BackupRoots,
     /// Have the next restore take the other of the last two backups.
     SwapRootBackups,
-    /// Restart every root from their last backup, or else from the fleet files.
+    /// Restart every root from their last backup, or else from the fleet files. They keep their vault only if it is whole.
     RestoreRoots,
+    /// Destroy every root and found them anew, if their vault is whole.
+    LoseRoots,
+    SetVault {
+        fault: VaultFault,
+    },
     Silence {
         depot: usize,
         millis: Millis,
@@ -286,6 +292,7 @@ impl Action {
         let is_repair = matches!(self, Start { .. } | Mend { .. } | FreeDisk { .. } | Heal);
         let is_preparation = matches!(self, Ambush { .. } | Backup { .. } | StartCopy { .. } | BackupRoots);
         !is_repair
+            && !matches!(self, Action::SetVault { .. })
             && !is_preparation
             && !matches!(self, Silence { .. } | Action::Disorder { .. } | SetTemper { .. } | Action::HubDisk { .. })
     }
@@ -296,7 +303,7 @@ impl Action {
                 matches!(node, Node::Hub(_) | Node::Root(_))
             }
             Action::Cut { node, other, .. } => matches!(node, Node::Hub(_)) || other.is_some(),
-            action => matches!(action, Action::Depose | Action::Isolate { .. }),
+            action => matches!(action, Action::Depose | Action::Isolate { .. } | Action::LoseRoots),
         }
     }
 
@@ -377,6 +384,9 @@ impl World {
             Action::BackupRoots => self.back_up_roots(),
             Action::SwapRootBackups => self.swap_root_backups(),
             Action::RestoreRoots => self.restore_roots()?,
+            Action::LoseRoots if self.has_a_whole_vault() => self.lose_roots(None)?,
+            Action::LoseRoots => {}
+            Action::SetVault { fault } => self.set_vault(fault),
             Action::Silence { depot, millis } => self.sites[depot].sensors.silence(EPOCH + now + millis),
             Action::Disorder { depot, disorder } => {
                 self.sites[depot].delivery = Some(Delivery::new(self.plan.seed + depot as u64, disorder));
@@ -399,12 +409,14 @@ impl World {
         }
         self.progress.interrupt(self.now, |_| true);
         self.timekeeping.interrupt();
+        self.control.vault.iter_mut().for_each(|vault| vault.well_since = None);
         Ok(())
     }
 
     fn heal(&mut self) -> Result<()> {
         self.net.troubles.clear();
         self.ambushes.clear();
+        self.set_vault(VaultFault::Well);
         self.store.down_until = self.store.down_until.min(self.now);
         self.control.roots.iter_mut().for_each(|root| root.isolated_until = 0);
         self.sprung = None;

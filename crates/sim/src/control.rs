@@ -6,6 +6,7 @@
 
 mod alarms;
 mod shift;
+mod vault;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -24,6 +25,7 @@ use tiertrack_root::{
 };
 
 use self::shift::Shift;
+pub use self::vault::{Vault, VaultFault};
 use super::clock::{Clock, Instant, NEVER};
 use super::net::Arrival;
 use super::oracle::Edit;
@@ -102,6 +104,7 @@ pub struct ControlRoom {
     /// The commands since, as they would be on disk.
     journal: Vec<Vec<u8>>,
     pub shift: Shift,
+    pub vault: Option<Vault>,
 }
 
 impl ControlRoom {
@@ -126,6 +129,7 @@ impl ControlRoom {
             proposed,
             snapshot,
             journal,
+            vault: None,
         }
     }
 
@@ -187,18 +191,36 @@ impl ControlRoom {
         let Some((leader, sequencer)) = self.leader.zip(self.sequencer.as_mut()) else { return };
         let root = &mut self.roots[leader];
         if let Some(step) = sequencer.consult(root.clock.now(at), &mut root.keeper) {
-            self.proposed.push_back(Proposal { commits_at: at + self.commit_delay / 4, command: step, edit: None });
+            match self.vault {
+                Some(_) => self.propose(at, step, None),
+                None => self.proposed.push_back(Proposal {
+                    commits_at: at + self.commit_delay / 4,
+                    command: step,
+                    edit: None,
+                }),
+            }
         }
     }
 
     fn propose(&mut self, at: Instant, command: Command, edit: Option<Edit>) {
+        if let Some(vault) = &mut self.vault {
+            if let Some(shipper) = &mut vault.shipper {
+                shipper.push(command, edit);
+            }
+            return self.ship(at);
+        }
         let commits_at = at + self.rng.i64(self.commit_delay / 4..=self.commit_delay);
         self.proposed.push_back(Proposal { commits_at, command, edit });
     }
 
+    fn unapplied(&self) -> impl Iterator<Item = &Command> {
+        let held = self.vault.iter().flat_map(|it| &it.shipper).flat_map(|it| it.held());
+        self.proposed.iter().map(|it| &it.command).chain(held.map(|it| &it.0))
+    }
+
     pub fn takes_changes(&self) -> bool {
-        let is_busy = self.proposed.iter().any(|proposal| matches!(proposal.command, Command::Admin { .. }));
-        !is_busy && self.has_time() && self.state.awaited_hubs().next().is_none()
+        let is_busy = self.unapplied().any(|command| matches!(command, Command::Admin { .. }));
+        !is_busy && self.has_time() && !self.state.is_resuming() && self.state.awaited_hubs().next().is_none()
     }
 
     pub fn has_time(&self) -> bool {
@@ -287,6 +309,8 @@ impl ControlRoom {
     /// Hands a result to every root, and returns what each then does on its links.
     pub fn announce(&mut self, at: Instant, applied: Applied) -> Vec<(usize, Effects)> {
         self.sequencer.iter_mut().for_each(|sequencer| sequencer.applied(&applied));
+        self.vault.iter_mut().flat_map(|it| &mut it.shipper).for_each(|shipper| shipper.applied(&applied));
+        self.ship(at);
         self.consult(at);
         self.pass_barriers(at);
         self.roots.iter_mut().filter(|it| it.sessions.is_some()).for_each(|it| it.unapplied.push(applied.clone()));
@@ -318,7 +342,8 @@ impl ControlRoom {
 
     pub fn lose_leader(&mut self) {
         (self.sequencer, self.heartbeat_at) = (None, NEVER);
-        if self.leader.take().is_some() {
+        self.lose_shipper();
+        if self.leader.take().is_some() && self.vault.is_none() {
             self.proposed.truncate(self.rng.usize(0..=self.proposed.len()));
         }
     }
@@ -326,6 +351,7 @@ impl ControlRoom {
     /// Call once every earlier command has been applied.
     pub fn elect(&mut self, at: Instant, number: usize) -> Result<()> {
         self.recover(at)?;
+        self.begin_reign(at, number);
         let (root, epoch) = (&mut self.roots[number], self.rng.u64(1..));
         let own = root.sessions.as_ref().expect("only a running root is elected").id();
         self.sequencer =

@@ -14,6 +14,8 @@ pub enum Family {
     HubDisks,
     /// Roots that go back to a backup.
     Restores,
+    /// A vault that fails or is slow.
+    VaultFaults,
     /// The worlds in which roots also start anew, which have a checker of their own. Leaving out any other family leaves these out too.
     Rewinds,
     /// Sensors that move to another depot.
@@ -55,7 +57,8 @@ impl Family {
             }
             Family::Clones => matches!(action, StartCopy { .. } | Displace { .. }),
             Family::HubDisks => matches!(action, Action::HubDisk { .. }),
-            Family::Restores => matches!(action, Action::RestoreRoots),
+            Family::Restores => matches!(action, Action::RestoreRoots | Action::LoseRoots),
+            Family::VaultFaults => matches!(action, Action::SetVault { .. }),
             Family::Rewinds => false,
             Family::Moves => matches!(action, Action::MoveSensor { .. }),
             Family::Relabels => matches!(action, Action::Relabel { .. } | Action::RelabelDepot { .. }),

@@ -65,6 +65,7 @@ mod tap;
 mod timekeeping;
 mod trial;
 mod truth;
+mod vaults;
 mod without_note;
 mod world;
 mod wrong_boots;
@@ -263,7 +264,7 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     plans.retain(|plan| !args.only_quiet || plan.roster.most_leeway() > 0);
     let mut outcome = Outcome::default();
     for plan in plans {
-        let next = run_plan(args, plan.without(&args.without), &outcome.violations);
+        let next = run_plan(args, plan.with_vault().without(&args.without), &outcome.violations);
         outcome = outcome.and(next);
     }
     if args.has_every_world() {

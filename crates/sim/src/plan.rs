@@ -49,6 +49,9 @@ pub struct Plan {
     /// By the names of queries. If there are any, the leader judges alarms.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub limits: BTreeMap<String, super::alarms::Limits>,
+    /// If the roots have a vault, the longest that a request to it takes while all is well.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vault: Option<Millis>,
     pub tuning: Tuning,
     pub weather: Weather,
     pub commit_delay: Millis,
@@ -112,6 +115,7 @@ impl Plan {
             has_staff: false,
             has_pagers: false,
             limits: BTreeMap::new(),
+            vault: None,
             rules: BTreeMap::new(),
         }
     }
@@ -166,6 +170,7 @@ impl Plan {
             has_staff: false,
             has_pagers: false,
             limits: BTreeMap::new(),
+            vault: None,
             rebuilt_at_rest: None,
             rules: BTreeMap::new(),
         };
@@ -333,6 +338,7 @@ impl fmt::Display for Plan {
         }
         writeln!(f, "{:?}\n{:?}", self.tuning, self.weather)?;
         writeln!(f, "true clocks: {true_clocks}, commits within {commit_delay} ms, logs kept for {retention} ms")?;
+        self.vault.iter().try_for_each(|delay| writeln!(f, "a vault answers within {delay} ms"))?;
         writeln!(f, "archive: {}, unruly sensors: {}", self.has_archive, self.unruly_sensors)?;
         self.questions.iter().try_for_each(|(name, it)| writeln!(f, "{name} = {:?}", self.query_text(name, it)))?;
         self.rules.iter().try_for_each(|(name, rule)| writeln!(f, "{name} = {:?}", rule.text()))?;

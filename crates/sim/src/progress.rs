@@ -110,7 +110,11 @@ impl World {
     /// having a path".
     fn note_wait_for_hubs(&mut self) {
         let has_path = |hub| self.control.leader.is_some_and(|root| self.net.is_clear(hub, Node::Root(root)));
-        let is_waiting = self.control.state.awaited_hubs().any(|(hub, _)| !hub.parse().is_ok_and(has_path));
+        let state = &self.control.state;
+        let away = state.awaited_hubs().filter(|(hub, _)| !hub.parse().is_ok_and(has_path)).count();
+        // Roots that have loaded their vault "answer within 30 s of over half the working hubs having a path".
+        let is_waiting =
+            if state.is_resuming() { 2 * away >= self.oracle.roster.working_hubs().count() } else { away > 0 };
         if std::mem::replace(&mut self.progress.is_waiting_for_hub, is_waiting) || is_waiting {
             self.progress.interrupt(self.now, |_| true);
         }

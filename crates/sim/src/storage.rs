@@ -7,6 +7,7 @@ use foldhash::HashSet;
 use tiertrack_query::{Gap, Log, Mark, Millis, Time};
 
 use super::action::Action;
+use super::control::Vault;
 use super::disk::Disk;
 use super::net::Host;
 use super::oracle::Oracle;
@@ -155,6 +156,9 @@ impl World {
 
     /// Without a backup, the roots start anew from the fleet files. Hubs and depots keep running.
     pub fn restore_roots(&mut self) -> Result<()> {
+        if self.has_a_whole_vault() {
+            return self.lose_roots(self.root_backups.last().map(|it| it.0.clone()).as_deref());
+        }
         // The simulation has no place for a machine whose joining was lost.
         if self.oracle.has_grown_since(self.histories.last_kept()) {
             return Ok(());
@@ -170,6 +174,7 @@ impl World {
         let were_working = self.control.leader.is_some();
         roots.clone().for_each(|root| self.stop(root, Host::Dead));
         self.survey_paths();
+        self.control.vault.iter_mut().for_each(Vault::replace);
         self.control.restore(&snapshot, Some(self.rng.u64(1..)))?;
         let is_in_vain =
             self.control.state.version() >= version && self.oracle.truths.iter().all(|it| it.covered_to < 0);

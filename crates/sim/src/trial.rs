@@ -27,8 +27,9 @@ const CURSORS_WITHOUT_NOTE: usize = 2;
 
 /// So many seeds must between them meet each of these outcomes, and those of [`super::corrections`].
 const ENOUGH_SEEDS: u64 = 300;
-const OUTCOMES: [&str; 8] = [
+const OUTCOMES: [&str; 9] = [
     "alarms_cleared",
+    "vaults_loaded",
     "readings_late",
     "readings_pending",
     "ranges_lost",
@@ -197,7 +198,8 @@ fn count(world: &mut World) -> Counts {
     let total = |count: fn(&DepotTruth) -> usize| oracle.truths.iter().map(count).sum::<usize>() as u64;
     let totals = [
         ("seconds", world.now as u64 / 1000),
-        ("commands", world.control.state.version()),
+        ("commands", world.control.state.vault_position().commands),
+        ("vaults_loaded", world.control.vault.as_ref().map_or(0, |it| it.loads)),
         ("readings", total(|truth| truth.facts.len())),
         ("rows_checked", oracle.rows_checked),
         ("rows_held", oracle.rows_held),

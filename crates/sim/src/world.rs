@@ -19,7 +19,7 @@ use super::action::Action;
 use super::alarms::Alarms;
 use super::archive::Store;
 use super::clock::{Clock, EPOCH, Instant, NEVER};
-use super::control::{ControlRoom, Root};
+use super::control::{ControlRoom, Root, Vault};
 use super::copies::Copy;
 use super::histories::Histories;
 use super::holes::Reach;
@@ -55,6 +55,7 @@ pub struct Relay {
 enum Due {
     Network,
     Commit,
+    Vault,
     Heartbeat,
     Election,
     Ambush,
@@ -126,7 +127,8 @@ impl World {
         let mut world = World {
             now: 0,
             net,
-            control: ControlRoom::new(rng.fork(), roots, founding, plan.commit_delay),
+            control: ControlRoom::new(rng.fork(), roots, founding, plan.commit_delay)
+                .with_vault(plan.vault.map(|delay| Vault::new(plan.seed, delay))),
             relays: Vec::new(),
             sites: Vec::new(),
             copies: BTreeMap::new(),
@@ -205,6 +207,7 @@ impl World {
                     self.net.advance(self.now).map_or(Ok(()), |(node, arrival)| self.step(node, arrival))?
                 }
                 Due::Commit => self.commit().and_then(|()| self.page()).and_then(|()| self.judge_alarms())?,
+                Due::Vault => self.control.serve_vault(self.now),
                 Due::Heartbeat => {
                     let effects = self.control.send_heartbeats(self.now);
                     self.perform_at_roots(effects)?;
@@ -373,6 +376,7 @@ impl World {
             }
         };
         consider(self.control.next_commit(), Due::Commit);
+        consider(self.control.vault.as_ref().map_or(NEVER, Vault::next_due), Due::Vault);
         consider(self.control.heartbeat_at, Due::Heartbeat);
         consider(self.store.next_due(), Due::Write);
         consider(self.election_at, Due::Election);
@@ -606,6 +610,7 @@ impl World {
         }
         let effects = self.control.announce(self.now, applied);
         self.check_time(occasion)?;
+        self.check_vault()?;
         let verdict = self.check_histories();
         self.unless_lied_to(verdict)?;
         self.perform_at_roots(effects)?;
@@ -626,7 +631,7 @@ impl World {
         {
             return Ok(());
         }
-        if self.control.leader.is_none() {
+        if self.control.leader.is_none() && self.read_the_vault()? {
             let leader = running[self.rng.usize(0..running.len())];
             self.note(format_args!("r{leader} leads"));
             self.control.elect(self.now, leader)?;

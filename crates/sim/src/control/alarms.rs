@@ -33,7 +33,7 @@ impl StateAccess for Leader<'_> {
 
 impl ControlRoom {
     pub fn awaits_verdicts(&self) -> bool {
-        self.proposed.iter().any(|proposal| matches!(proposal.command, Command::Alarms(_)))
+        self.unapplied().any(|command| matches!(command, Command::Alarms(_)))
     }
 
     pub fn judge_round(&mut self, at: Instant, judge: &mut Judge) -> Result<Verdicts> {
