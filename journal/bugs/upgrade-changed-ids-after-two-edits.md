@@ -16,3 +16,6 @@ That log has no record of a rule's end, so the second version's run is probably 
 and the ids swap. In one report they do not. No real upgrade has been traced. Next to try: have `cut_by_rule` go by `timed_ends`.
 
 In one later run each, `SEED=1` and `SEED=5` showed another difference: [an excursion that 0.3.0 had cut was open again](upgrade-opens-a-cut-excursion.md) after the upgrade.
+
+**Closed in 0.6.0.** A rule that an earlier release ended is past its end as soon as the cursor is past the log time that `timed_ends` has for it, whether or not its depot has heard. So the runs are cut, and listed, in the order of the edits.
+The test is now `an_upgrade_keeps_the_ids_of_a_run_that_outlasted_two_edits`.

@@ -18,3 +18,10 @@ On real programs, six upgrades gave the same answers and excursions as 0.3.0 had
 
 **Test of what is left.** `known_issue_a_roots_folder_from_before_0_4_is_refused_if_a_depot_lost_its_disk_since_its_snapshot`.
 `a_roots_folder_that_depots_cannot_complete_is_refused_until_it_is_called_a_restore` demands the refusal, and a fix must replace it.
+
+**Looked at again for 0.6.0, and left open.** It is no limit: the log has every fact, and the earlier program can replay it. Two ways were worked through on paper.
+
+| Way | What stops it |
+|---|---|
+| Take a shared window's total from the old reports, and drop what neighbours send again for it | They send it in one entry with any late readings since, and nothing parts those |
+| Apply the old reports' cursors, entries and events, leave each cohort an orphan, and refuse only if a key came in two generations | It could work, and is next to try. It must also carry resets, backlogs and per-depot values across, and only real folders can test it. A mistake would misstate a settled window, where today nothing is lost |

@@ -27,6 +27,11 @@ pub struct Definition {
 }
 
 impl Definition {
+    /// Whether it has no key that is new since. One of the `words` may have such a name, but is followed by a number.
+    pub fn is_read_by_release_0_5(&self) -> bool {
+        !self.text.contains(r#""pick":""#)
+    }
+
     /// Without the keys that that release refuses, which are all that its presets lack.
     ///
     /// They are cut out of the text, since to parse a number and write it again can change its last digit.

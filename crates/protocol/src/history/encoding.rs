@@ -35,8 +35,12 @@ impl Entry {
         self.rests_on_edition || matches!(self.act, Act::Revived { .. }) || self.stops_release_0_5()
     }
 
+    /// Whether that release cannot decode it, or its depots could not read its mappings.
     pub fn stops_release_0_5(&self) -> bool {
-        self.act.changes_catalog() && !self.act.is_known_to_release_0_5()
+        match &self.act {
+            Act::Fleet(edit) => edit.mappings.iter().flatten().any(|it| !it.is_read_by_release_0_5()),
+            act => act.changes_catalog() && !act.is_known_to_release_0_5(),
+        }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {

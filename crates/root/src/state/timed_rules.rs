@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Cursor;
-use tiertrack_query::{DepotId, ExcursionEvent, RuleId, Time, Version};
+use tiertrack_query::{DepotId, ExcursionEvent, RuleId, RuleTerms, Time, Version};
 
 use super::State;
+use super::excursions::ExcursionId;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct TimedEnds {
@@ -24,7 +25,11 @@ pub(super) struct TimedEnds {
 
 impl TimedEnds {
     pub fn is_past(&self, depot: DepotId, event: &ExcursionEvent) -> bool {
-        self.rules.get(&event.rule).and_then(|ends| ends.get(depot as usize)).is_some_and(|&end| end < event.at)
+        self.end_of(depot, event.rule).is_some_and(|end| end < event.at)
+    }
+
+    fn end_of(&self, depot: DepotId, rule: RuleId) -> Option<Time> {
+        self.rules.get(&rule)?.get(depot as usize).copied()
     }
 
     /// When a depot first showed this fleet, or a later one.
@@ -69,6 +74,12 @@ impl State {
         }
     }
 
+    /// Whether a cursor is past the log time at which such a release ended a run's rule. The depot itself says so only once it has heard.
+    pub(super) fn is_past_timed_end(&self, id: ExcursionId, terms: RuleTerms, cursor: Cursor) -> bool {
+        let has_ended = self.timed_ends.end_of(id.depot, id.rule).is_some_and(|end| end < cursor.time);
+        has_ended && terms.born <= cursor.looked_back() && !self.is_as_release_0_5
+    }
+
     /// Call when a command of such a release has made a new version of the catalog, with how far each depot was covered by then.
     pub fn place_rules_by_time(&mut self, covered_to: &[Time]) {
         let (version, by_depot) =
@@ -92,7 +103,7 @@ mod tests {
     use tiertrack_query::{Catalog, Extremes, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText, RunEnd, Stage};
 
     use super::*;
-    use crate::{Change, Command, ExcursionId};
+    use crate::{Change, Command};
 
     fn fleet(sensor: &str) -> Fleet {
         Fleet {

@@ -119,9 +119,14 @@ mod tests {
     }
 
     #[test]
-    fn release_0_5_can_read_a_renamed_column() {
+    fn release_0_5_can_read_a_renamed_column_and_no_mapping_that_picks() {
         let mut state = founded();
         state.keep_way_back(WayBack::To0_5);
+        let mappings = "m = { webhook = true, values = [{ path = 'v', sensor = 's', pick = '{},*' }] }".into();
+        assert_eq!(
+            change(&mut state, Change::ApplyFleet(Fleet { mappings, ..fleet("client") }.into())),
+            Outcome::MayGoBack
+        );
         assert!(matches!(change(&mut state, Change::ApplyFleet(fleet("customer").into())), Outcome::Fleet(_)));
     }
 

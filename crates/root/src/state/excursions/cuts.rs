@@ -71,7 +71,7 @@ impl State {
     pub(super) fn cut_by_rule(&self, id: ExcursionId, cursor: Cursor) -> Option<Time> {
         let Some(rule) = self.catalog.rules.get(id.rule) else { return Some(self.date_of(id.depot, cursor.time)) };
         rule.ended_at
-            .filter(|_| cursor.is_past_end_of(rule.terms))
+            .filter(|_| cursor.is_past_end_of(rule.terms) || self.is_past_timed_end(id, rule.terms, cursor))
             .map(|at| at.max(self.excursions.place_of(id).0.start + rule.terms.held_for))
     }
 

@@ -114,8 +114,7 @@ fn a_run_that_outlasted_two_edits_of_an_earlier_release_keeps_its_ids_if_one_rep
 }
 
 #[test]
-#[should_panic(expected = "their ids are swapped")]
-fn known_issue_an_upgrade_swaps_the_ids_of_a_run_that_outlasted_two_edits() {
+fn an_upgrade_keeps_the_ids_of_a_run_that_outlasted_two_edits() {
     let listed = ordinals_after_two_edits(Some(2));
     assert_eq!(listed.len(), 3);
     assert_eq!(listed, [(2, 2), (1, 1), (0, 0)], "their ids are swapped");
