@@ -11,6 +11,7 @@ use serde_json::Value;
 use crate::overlooked::Overlooked;
 use crate::path::{Path, Scope};
 use crate::repeats::{self, WithRepeats};
+use crate::senders::device_id;
 use crate::unread::{Seen, is_blank, is_container, parts};
 use crate::{Captures, Codec, Mapping, Place, ValueRule, quote_non_numbers, time, unmarked};
 
@@ -44,6 +45,8 @@ pub struct Extracted {
     pub place: Place,
     /// Its LoRaWAN frame, if its time is only when that was heard: 32 bits of its count, and then 32 of a hash of its bytes.
     pub frame: Option<NonZeroU64>,
+    /// What sent it, if the mapping has a `device` and the message has that.
+    pub device: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -335,6 +338,13 @@ impl Reader<'_> {
         let may_repeat_time = self.mapping.time_may_repeat && scope.stored.is_none();
         let frame = self.frame.filter(|_| scope.stored.is_none() && matches!(time, Ok(Some(_))));
         let field = if self.mapping.measurement.is_some() { key } else { "" };
+        let device = self
+            .mapping
+            .device
+            .as_ref()
+            .and_then(|path| path.get(scope))
+            .filter(|it| !is_blank(it) && !is_container(it));
+        self.seen.note(device);
         let place = self.places[&std::ptr::from_ref(value)];
         let place = rule.picked(value).map_or(place, |(start, _)| place.at_byte(start));
         let reading = |sensor| {
@@ -346,6 +356,7 @@ impl Reader<'_> {
                 field: field.to_owned(),
                 place,
                 frame,
+                device: device.map(|it| device_id(&as_text(it))),
             })
         };
         match name {

@@ -29,16 +29,26 @@ pub struct Definition {
 impl Definition {
     /// Whether it has no key that is new since. One of the `words` may have such a name, but is followed by a number.
     pub fn is_read_by_release_0_5(&self) -> bool {
-        !self.text.contains(r#""pick":""#)
+        !self.text.contains(r#""pick":""#) && self.as_in_release_0_5().text == self.text
+    }
+
+    fn mapping(&self) -> Mapping {
+        serde_json::from_str::<(String, Mapping)>(&self.text).expect("it was checked when it was defined").1
+    }
+
+    /// Without `device`, which comes last, and is all that the presets of that release lack.
+    pub fn as_in_release_0_5(&self) -> Definition {
+        let device = serde_json::from_str::<(String, Mapping)>(&self.text).ok().and_then(|it| it.1.device);
+        let end = format!(r#","device":{}}}]"#, serde_json::json!(device));
+        let text = self.text.strip_suffix(&end).map_or_else(|| self.text.clone(), |start| format!("{start}}}]").into());
+        Definition { text, ..self.clone() }
     }
 
     /// Without the keys that that release refuses, which are all that its presets lack.
     ///
     /// They are cut out of the text, since to parse a number and write it again can change its last digit.
     pub fn as_in_release_0_4(&self) -> Definition {
-        let (_, mapping): (String, Mapping) =
-            serde_json::from_str(&self.text).expect("it was checked when it was defined");
-        let mut text = self.text.to_string();
+        let (mapping, mut text) = (self.mapping(), self.as_in_release_0_5().text.to_string());
         // These come last. One of the `words` may have such a name, but is followed by a number.
         let last_keys = [r#","unless":{"#, r#","ignore_tags":""#, r#","ignore_tags":["#];
         if let Some(start) = last_keys.iter().filter_map(|key| text.find(key)).min() {
@@ -81,13 +91,12 @@ pub fn parse_file(text: &str, is_depot: &dyn Fn(&str) -> bool) -> Result<Vec<Def
 
 /// A file that gives these definitions again. It spells out what they had from presets.
 pub fn write_file(definitions: &[Definition]) -> String {
-    let write = |Definition { name, depots, text }: &Definition| {
-        let (_, mapping): (String, Mapping) = serde_json::from_str(text).expect("it was checked when it was defined");
-        let mut table = Table::try_from(mapping).expect("it was read from a table");
+    let write = |definition @ Definition { name, depots, .. }: &Definition| {
+        let mut table = Table::try_from(definition.mapping()).expect("it was read from a table");
         table.extend(depots.clone().map(|depots| ("depots".to_owned(), depots.into())));
         toml::to_string(&BTreeMap::from([(name, table)])).expect("a table can be written")
     };
-    Vec::from_iter(definitions.iter().map(write)).join("\n")
+    Vec::from_iter(definitions.iter().filter(|it| it.is_mapping()).map(write)).join("\n")
 }
 
 fn define(name: &str, mut table: Table, is_depot: &dyn Fn(&str) -> bool) -> Result<Definition, String> {

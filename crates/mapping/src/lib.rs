@@ -12,6 +12,7 @@ mod pick;
 mod place;
 mod repeats;
 mod scalar;
+mod senders;
 mod template;
 mod text;
 mod time;
@@ -30,6 +31,7 @@ use self::path::Path;
 use self::pick::Pick;
 pub use self::place::Place;
 pub use self::scalar::quote_non_numbers;
+pub use self::senders::Senders;
 use self::template::Template;
 pub use self::text::unmarked;
 use self::time::Zone;
@@ -80,6 +82,9 @@ pub struct Mapping {
     /// The tags that do not tell one series from another.
     #[serde(skip_serializing_if = "Option::is_none")]
     ignore_tags: Option<OneOrMore<String>>,
+    /// What tells two devices of one name apart.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    device: Option<Path>,
 }
 
 /// Readings that a device stored while it was out of range, each with a time of its own.
@@ -155,22 +160,32 @@ pub enum Route<'a> {
     Unmapped,
 }
 
-/// The mappings of one depot, in the order of their file.
+/// The mappings of one depot, in the order of their file, and the devices that its sensors are sent by.
 #[derive(Debug, Default)]
-pub struct Mappings(Vec<(String, Mapping)>);
+pub struct Mappings(Vec<(String, Mapping)>, Senders);
 
 impl Mappings {
     /// Takes each [`Definition::text`]. Also returns what is wrong with any that had to be left out.
     pub fn load<'a>(texts: impl IntoIterator<Item = &'a str>) -> (Mappings, Vec<String>) {
         let (mut mappings, mut problems) = (Vec::new(), Vec::new());
+        let mut sent_by = Senders::new();
         for text in texts {
+            if let Some(own) = senders::read(text) {
+                sent_by.extend(own.into_iter().map(|(sensor, device)| (sensor, senders::device_id(&device))));
+                continue;
+            }
             let parsed = serde_json::from_str::<(String, Mapping)>(text).map_err(|error| error.to_string());
             match parsed.and_then(|named| named.1.check().map(|()| named)) {
                 Ok(named) => mappings.push(named),
                 Err(problem) => problems.push(problem),
             }
         }
-        (Mappings(mappings), problems)
+        (Mappings(mappings, sent_by), problems)
+    }
+
+    /// As in [`Extracted::device`], if the fleet names one.
+    pub fn device_of(&self, sensor: &str) -> Option<&str> {
+        self.1.get(sensor).map(String::as_str)
     }
 
     fn all(&self) -> impl Iterator<Item = &Mapping> {
@@ -249,10 +264,13 @@ impl Mapping {
         if self.ignore_tags.is_some() && reads_messages {
             return Err("only one with a `measurement` takes `ignore_tags`".into());
         }
+        if self.device.is_some() && !reads_messages {
+            return Err("a line's tags tell its devices apart, so one with a `measurement` takes no `device`".into());
+        }
         let history = self.history.iter().flat_map(|it| it.time.iter().chain([&it.list]));
         let codec = self.codec.iter().flat_map(|it| [&it.port, &it.bytes, &it.decoded].into_iter().chain(&it.count));
         let singles = self.time.iter().flat_map(|it| it.iter()).chain(&self.only_with).chain(history).chain(codec);
-        let singles = singles.chain(self.unless.keys());
+        let singles = singles.chain(self.unless.keys()).chain(&self.device);
         if singles.clone().any(Path::is_wildcard) {
             return Err("only `each` and a value's `path` may end in `*`".into());
         }

@@ -70,7 +70,7 @@ impl Reason {
             Reason::SharedSession => "or missed MQTT messages, since a copy of it seems to keep taking its session",
             Reason::LostSession => "or missed MQTT messages, since its broker has lost its session",
             Reason::OnlyLate => "nothing, but a sensor sends only late readings",
-            Reason::TwoMeasurements => "lines of a second series for one sensor",
+            Reason::TwoMeasurements => "a second series or device for one sensor",
         }
     }
 }

@@ -81,12 +81,19 @@ impl Columns {
 
 impl Catalog {
     /// Gives the catalog the fleet's columns, and returns those of depots and of sensors.
-    pub(crate) fn merge_columns(&mut self, fleet: &Fleet, diff: &mut FleetDiff) -> Result<[Columns; 2], Problems> {
+    pub(crate) fn merge_columns(
+        &mut self,
+        (fleet, sent_by): (&Fleet, Option<usize>),
+        diff: &mut FleetDiff,
+    ) -> Result<[Columns; 2], Problems> {
         let schema = self.schema.clone();
         let is_label = |name: &str| !crate::StaleAfter::is_column(fleet, name);
         let (of_depots, from_depots) =
             Columns::update(&mut self.schema.depot_labels, &fleet.depot_labels, is_label, diff);
-        let is_label = |name: &str| !Profile::has_column(name) || fleet.always_labels.iter().any(|it| it == name);
+        let is_label = |name: &str| {
+            (!Profile::has_column(name) || fleet.always_labels.iter().any(|it| it == name))
+                && sent_by.is_none_or(|place| fleet.sensor_labels[place] != name)
+        };
         let (of_sensors, from_sensors) =
             Columns::update(&mut self.schema.sensor_labels, &fleet.sensor_labels, is_label, diff);
 

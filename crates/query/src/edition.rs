@@ -11,6 +11,8 @@ use crate::{Catalog, Fleet, FleetEdit, Problems};
 pub enum Edition {
     /// Arithmetic is compared as it is written, a renamed column speaks for all of the past, and presets have fewer keys.
     Release0_4,
+    /// Presets have no `device`, and `sent_by` is a label.
+    Release0_5,
     #[default]
     Present,
 }
@@ -26,6 +28,7 @@ impl Catalog {
         let present = fleet.mapping_definitions()?;
         Ok(match self.edition {
             Edition::Release0_4 => present.iter().map(Definition::as_in_release_0_4).collect(),
+            Edition::Release0_5 => present.iter().map(Definition::as_in_release_0_5).collect(),
             Edition::Present => present,
         })
     }
@@ -39,6 +42,7 @@ impl FleetEdit {
         // One that goes from the depots' file to the sensors' is named twice.
         let is_dropped = |column| !is_there(column) || changed.iter().filter(|&it| it == column).count() > 1;
         let may_rename = changed.iter().any(is_there) && changed.iter().any(is_dropped);
-        may_rename || self.mappings.iter().flatten().any(|it| *it != it.as_in_release_0_4())
+        let may_have_senders = rows.sensor_labels.iter().any(|name| crate::senders::is_sent_by(name));
+        may_rename || may_have_senders || self.mappings.iter().flatten().any(|it| *it != it.as_in_release_0_4())
     }
 }

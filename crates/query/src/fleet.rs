@@ -24,9 +24,9 @@ pub struct Fleet {
     /// The columns after `depot` and `hub`. `stale_after` is among them, but is not a label.
     pub depot_labels: Vec<String>,
     pub depots: Vec<FleetDepot>,
-    /// The columns after `sensor` and `depot`. `period`, `uploads_every`, `valid_min` and `valid_max` are among them, but are not labels.
+    /// The columns after `sensor` and `depot`. `period`, `uploads_every`, `valid_min`, `valid_max` and `sent_by` are among them, but are not labels.
     pub sensor_labels: Vec<String>,
-    /// Those of the five that are labels all the same. The roots add any that the running fleet has as a label.
+    /// Those of the six that are labels all the same. The roots add any that the running fleet has as a label.
     #[serde(default)]
     pub always_labels: Vec<String>,
     pub sensors: Vec<FleetSensor>,

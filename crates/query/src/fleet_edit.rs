@@ -46,7 +46,8 @@ impl Catalog {
             rows: Fleet { mappings: String::new(), ..fleet },
             retired_nodes: diff.hubs_retired.iter().chain(&diff.depots_retired).cloned().collect(),
             retired_sensors: diff.sensors_retired.iter().cloned().collect(),
-            mappings: (!diff.mappings_changed.is_empty()).then(|| self.mappings.clone()),
+            mappings: (!diff.mappings_changed.is_empty())
+                .then(|| self.mappings.iter().filter(|it| it.is_mapping()).cloned().collect()),
             moved_at: diff.moved_at,
             changed_nodes: nodes,
             changed_columns: diff.columns().cloned().collect(),

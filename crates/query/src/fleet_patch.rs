@@ -8,8 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::fleet_rows::lacking;
 use crate::folder::spelling::trimmed;
 use crate::{
-    Catalog, DepotEntry, Fleet, FleetDepot, FleetDiff, FleetEdit, FleetHub, FleetSensor, Problems, Profile, StaleAfter,
-    Time,
+    Catalog, DepotEntry, Fleet, FleetDepot, FleetDiff, FleetEdit, FleetHub, FleetSensor, Problems, StaleAfter, Time,
 };
 
 /// Each row is added, or replaces the one of its name. All that it does not name stays as it is.
@@ -103,7 +102,7 @@ impl Catalog {
         Problems::check(rows.flaws().into_iter().map(|(_, flaw)| flaw))?;
 
         // The sensors of a relabelled depot start afresh, and must keep their profiles.
-        let more = lacking(&Profile::COLUMNS, [&rows.sensor_labels, &rows.depot_labels]);
+        let more = lacking(&self.other_sensor_columns(), [&rows.sensor_labels, &rows.depot_labels]);
         rows.sensor_labels.extend(more.into_iter().filter(|_| !relabelled.is_empty()));
         rows.sensors.iter_mut().for_each(|row| row.labels.resize(rows.sensor_labels.len(), String::new()));
         let implied = relabelled.into_iter().flat_map(|depot| self.sensor_rows(depot, &rows.sensor_labels));

@@ -2,6 +2,7 @@
 
 use crate::condition::Label;
 use crate::profile::length_as_text;
+use crate::senders::{SENT_BY, is_sent_by};
 use crate::{Catalog, DepotEntry, FleetDepot, FleetHub, FleetSensor, StaleAfter};
 
 impl Catalog {
@@ -22,6 +23,11 @@ impl Catalog {
         self.schema.sensor_labels.iter().filter(|name| !name.is_empty()).cloned().collect()
     }
 
+    /// Those of `sensors.csv` that are no labels, and that its rows may need.
+    pub(crate) fn other_sensor_columns(&self) -> Vec<&'static str> {
+        crate::Profile::COLUMNS.into_iter().chain(self.has_senders().then_some(SENT_BY)).collect()
+    }
+
     /// It has no text in a column that the fleet lacks.
     pub(crate) fn depot_row(&self, depot: &DepotEntry, columns: &[String]) -> FleetDepot {
         let field = |column: &String| match self.schema.depot_labels.iter().position(|name| name == column) {
@@ -38,9 +44,11 @@ impl Catalog {
     /// Those of a depot's working sensors.
     pub(crate) fn sensor_rows(&self, depot: &DepotEntry, columns: &[String]) -> impl Iterator<Item = FleetSensor> {
         let working = depot.sensors.iter().enumerate().filter(|(_, sensor)| sensor.retired.is_none());
+        let senders = self.senders_at(depot);
         working.map(move |(number, sensor)| {
             let field = |column: &String| match self.schema.sensor_labels.iter().position(|name| name == column) {
                 Some(place) => self.label(depot, number, Label::OfSensor(place)).to_owned(),
+                None if is_sent_by(column) => senders.get(&sensor.name).cloned().unwrap_or_default(),
                 None => sensor.profile().field(column),
             };
             let (name, depot) = (sensor.name.clone(), depot.name.clone());

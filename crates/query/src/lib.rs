@@ -58,6 +58,7 @@ mod retirements;
 mod revision;
 mod rewording;
 mod rules;
+mod senders;
 mod shared;
 mod shortfall;
 mod site;

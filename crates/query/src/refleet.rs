@@ -43,7 +43,7 @@ pub struct FleetDiff {
     #[serde(default)]
     #[schema(value_type = Option<i64>)]
     pub moved_at: Option<Time>,
-    /// Those with another `period`, `uploads_every` or valid range.
+    /// Those with another `period`, `uploads_every`, `sent_by` or valid range.
     pub sensors_reconfigured: Vec<String>,
     /// Those with another `stale_after`.
     #[serde(default)]
@@ -125,12 +125,15 @@ impl Catalog {
     /// Brings in a sound fleet under the present version. After an error the catalog must be dropped.
     pub(crate) fn merge(&mut self, fleet: &Fleet, edit: Option<&FleetEdit>, now: Time) -> Result<FleetDiff, Problems> {
         let (mut diff, size) = (FleetDiff::default(), (self.depots.len(), self.sensor_count()));
-        let [of_depots, of_sensors] = self.merge_columns(fleet, &mut diff)?;
+        let sent_by = self.column_of_senders(fleet, edit);
+        let [of_depots, of_sensors] = self.merge_columns((fleet, sent_by), &mut diff)?;
         let mut merge = Merge { catalog: self, fleet, edit, diff, refusals: Vec::new() };
         let hubs = merge.hubs();
         let depots = merge.depots(&hubs, &of_depots, now);
         merge.sensors(&depots, &of_sensors);
+        let senders = Vec::from_iter(merge.catalog.mappings.extract_if(.., |it| !it.is_mapping()));
         merge.mappings()?;
+        merge.catalog.mappings.extend(crate::senders::merged(&senders, (fleet, sent_by), &mut merge.diff));
         merge.names_keep_their_roles();
         Problems::check(merge.refusals)?;
         let diff = merge.diff;

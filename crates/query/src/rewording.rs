@@ -123,7 +123,7 @@ impl Query {
         let columns = |it: &Query| BTreeSet::from_iter(it.group_by.clone());
         let alike = |old: &Expression, new: &Expression| match edition {
             Edition::Release0_4 => old == new,
-            Edition::Present => compute_alike(&normal_expression(old), &normal_expression(new)),
+            Edition::Release0_5 | Edition::Present => compute_alike(&normal_expression(old), &normal_expression(new)),
         };
         let same_aggregate = match (&self.aggregate, &other.aggregate) {
             (Aggregate::Share { holds, fails }, Aggregate::Share { holds: new_holds, fails: new_fails }) => {
@@ -206,7 +206,7 @@ fn agree(old: &Condition, new: &Condition, edition: Edition) -> bool {
             }
         } else {
             let twins = Vec::from_iter(leaves.iter().copied().filter(|&leaf| match (first, leaf) {
-                (Condition::Computed(a), Condition::Computed(b)) if edition == Edition::Present => {
+                (Condition::Computed(a), Condition::Computed(b)) if edition != Edition::Release0_4 => {
                     a == b || compute_alike(a, b)
                 }
                 _ => leaf == first,
@@ -243,7 +243,7 @@ fn normal(condition: &Condition, edition: Edition) -> Condition {
     let (parts, all) = match condition {
         Condition::All(parts) => (parts, true),
         Condition::Any(parts) => (parts, false),
-        Condition::Computed(it) if edition == Edition::Present => return Condition::Computed(normal_expression(it)),
+        Condition::Computed(it) if edition != Edition::Release0_4 => return Condition::Computed(normal_expression(it)),
         leaf => return leaf.clone(),
     };
     let mut unread: Vec<_> = parts.iter().map(|part| normal(part, edition)).collect();

@@ -68,6 +68,9 @@ pub fn line_protocol(body: &[u8], precision: Precision, now: Time, vocabulary: &
 
 /// What a line comes as, if it is read as this sensor.
 pub fn origin_of(line: &str, sensor: &str, vocabulary: &Vocabulary) -> Option<Origin> {
+    if let Some(id) = line.strip_prefix(super::series::DEVICE) {
+        return Some(Origin::of_device(id));
+    }
     let batch = line_protocol(line.as_bytes(), Precision::Ms, 0, vocabulary).ok()?;
     batch.tagged().find(|(_, reading, _)| reading.sensor == sensor).map(|(.., origin)| origin.clone())
 }

@@ -26,6 +26,7 @@ pub fn mapped(
                 batch.push_as(incoming(reading), dating(reading))?;
                 batch.frame_last(reading.frame);
                 batch.place_last(reading.place);
+                reading.device.iter().for_each(|id| batch.sent_last_by(id));
             }
             Err(bad) => batch.push(Err(Flaw::from(*bad)))?,
         }

@@ -1,4 +1,4 @@
-//! What a reading of line protocol came as. By that the depot later keeps two series from counting as one sensor.
+//! What a reading came as: a series of line protocol, or a device. By that the depot later keeps two series from counting as one sensor.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -9,6 +9,9 @@ use super::lines::VALUE;
 
 /// In bytes. A series has to fit in a message to the roots.
 pub const LONGEST_SERIES: usize = 2048;
+
+/// How a device's line starts, before its id. No real line does, since that would be a comment.
+pub(super) const DEVICE: &str = "# device ";
 
 /// One of the things that a device measures.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -103,9 +106,20 @@ impl Origin {
         Origin { series, naming: Naming::Plain, meant: Vec::new(), context: Arc::default() }
     }
 
+    /// A device is a series of its own.
+    pub(super) fn of_device(id: &str) -> Origin {
+        Origin::plain(Series { key: SeriesKey::new(DEVICE, []).into(), field: id.to_owned() })
+    }
+
+    /// The id of the device that a mapped message came from. A line has none.
+    pub fn device(&self) -> Option<&str> {
+        (self.series.key.measurement == DEVICE).then_some(&self.series.field)
+    }
+
     /// A line of its series, which is read as this one was for as long as the fleet and its mappings stay as they are.
     pub fn line(&self) -> String {
-        line_of(&self.series.key, &self.series.field) + &self.context
+        self.device()
+            .map_or_else(|| line_of(&self.series.key, &self.series.field) + &self.context, |id| [DEVICE, id].concat())
     }
 
     pub(super) fn is_too_long(&self) -> bool {
@@ -126,6 +140,16 @@ pub fn line_of(key: &SeriesKey, field: &str) -> String {
     line.extend(key.tags.lines().flat_map(|tag| [",", tag]));
     line.extend([' '].into_iter().chain(escaped(field, IN_KEYS)));
     line + "=0"
+}
+
+impl super::Batch {
+    /// Notes the device that its last reading came from.
+    pub(super) fn sent_last_by(&mut self, id: &str) {
+        if self.origins.last().is_none_or(|last| last.device() != Some(id)) {
+            self.origins.push(Origin::of_device(id).into());
+        }
+        self.items.last_mut().into_iter().flatten().for_each(|item| item.origin = Some(self.origins.len() as u32 - 1));
+    }
 }
 
 /// Some of a line's fields, for [`Origin::context`].

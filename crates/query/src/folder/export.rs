@@ -3,7 +3,8 @@
 use foldhash::HashSet;
 
 use crate::fleet_rows::lacking;
-use crate::{Catalog, Profile, Queries, Rules, StaleAfter};
+use crate::senders::is_sent_by;
+use crate::{Catalog, Queries, Rules, StaleAfter};
 
 impl Catalog {
     /// Each file's name and text. Applying them changes nothing.
@@ -11,8 +12,10 @@ impl Catalog {
         let (mut of_depots, mut of_sensors) = (self.depot_label_columns(), self.sensor_label_columns());
         let working = self.working_depots().flat_map(|depot| &depot.sensors).filter(|it| it.retired.is_none());
         let profiles = HashSet::from_iter(working.map(|sensor| sensor.profile()));
-        let more = lacking(&Profile::COLUMNS, [&of_sensors, &of_depots]);
-        of_sensors.extend(more.into_iter().filter(|name| profiles.iter().any(|it| !it.field(name).is_empty())));
+        let more = lacking(&self.other_sensor_columns(), [&of_sensors, &of_depots]);
+        of_sensors.extend(
+            more.into_iter().filter(|name| is_sent_by(name) || profiles.iter().any(|it| !it.field(name).is_empty())),
+        );
         if self.working_depots().any(|depot| depot.stale_after.is_quiet()) {
             of_depots.extend(lacking(&[StaleAfter::COLUMN], [&of_sensors, &of_depots]));
         }

@@ -101,7 +101,8 @@ impl<'a> Spellings<'a> {
             .depot_labels
             .iter_mut()
             .for_each(|header| *header = self.column(header, &[StaleAfter::COLUMN]).to_owned());
-        fleet.sensor_labels.iter_mut().for_each(|header| *header = self.column(header, &Profile::COLUMNS).to_owned());
+        let fixed = [&Profile::COLUMNS[..], &[crate::senders::SENT_BY]].concat();
+        fleet.sensor_labels.iter_mut().for_each(|header| *header = self.column(header, &fixed).to_owned());
         let is_known = |name: &&String| Profile::has_column(name) && self.sensor_labels.contains(name);
         fleet.always_labels.extend(fleet.sensor_labels.iter().filter(is_known).cloned());
         let is_known =

@@ -16,6 +16,7 @@ mod refusals;
 mod revision;
 mod revivals;
 mod rewording;
+mod senders;
 mod shortfall;
 mod slips;
 mod spreadsheets;

@@ -38,7 +38,13 @@ impl State {
 
     /// That of the command which is being applied.
     pub(super) fn edition(&self) -> Edition {
-        if self.is_as_release_0_4 { Edition::Release0_4 } else { Edition::Present }
+        if self.is_as_release_0_4 {
+            Edition::Release0_4
+        } else if self.is_as_release_0_5 {
+            Edition::Release0_5
+        } else {
+            Edition::Present
+        }
     }
 
     /// Call once its change has been made.

@@ -289,7 +289,7 @@ fn describe(diff: &FleetDiff) -> String {
         ("+ bring back sensors", &diff.sensors_brought_back),
         ("~ relabel sensors", &diff.sensors_relabelled),
         ("~ move sensors", &moved),
-        ("~ change the periods, uploads or ranges of", &diff.sensors_reconfigured),
+        ("~ change the periods, uploads, ranges or devices of", &diff.sensors_reconfigured),
         ("- retire sensors", &diff.sensors_retired),
     ];
     let line = |(what, names): (&str, &Vec<String>)| format!("{what}: {}\n", up_to(NAMES_SHOWN, names));

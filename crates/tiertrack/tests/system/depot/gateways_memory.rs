@@ -316,21 +316,39 @@ fn known_issue_a_frame_counts_twice_if_the_disk_is_lost_between_its_hearings() {
 }
 
 #[test]
-#[should_panic(expected = "both are taken")]
-fn known_issue_two_lorawan_devices_of_one_name_are_one_sensor() {
+fn of_two_lorawan_devices_of_one_name_the_first_has_the_sensor_until_the_fleet_names_the_other() {
+    let sensors =
+        |sent_by: &str| format!("sensor,depot,kind,Sent by\nt2,d2,door,\nfridge/t,d1,temperature,{sent_by}\n");
     let write = |folder: &Path| {
         write_fleet(folder);
-        fs::write(folder.join("sensors.csv"), format!("{SENSORS}fridge/t,d1,temperature\n")).unwrap();
+        fs::write(folder.join("sensors.csv"), sensors("")).unwrap();
         fs::write(folder.join("mappings.toml"), "lora = { preset = 'chirpstack' }").unwrap();
     };
-    let (network, start) = (Network::start_with(write, &["--no-sensors"]), now() - 60_000);
-    let accepted = [("01", 12), ("02", 4)].map(|(eui, value)| {
-        let mut message = uplink(1, start + value, value);
-        message["deviceInfo"] = json!({"deviceName": "fridge", "devEui": eui});
-        hook(&network, "lora", message)["accepted"] == 1
-    });
-    assert!(accepted[0]);
-    assert!(!accepted[1], "both are taken");
+    let (mut network, start) = (Network::start_with(write, &["--no-sensors"]), now() - 60_000);
+    let mut counts = 1..;
+    let mut send = |network: &Network| {
+        ["a840410000000001", "a840410000000002"].map(|eui| {
+            let count = counts.next().unwrap();
+            let mut message = uplink(count, start + count as i64, 4);
+            message["deviceInfo"] = json!({"deviceName": "fridge", "devEui": eui});
+            hook(network, "lora", message)["rejected"][0]["reason"].as_str().map(String::from)
+        })
+    };
+    let [None, Some(why)] = send(&network) else { panic!("both are taken, or the wrong one") };
+    assert!(why.contains("a840410000000001") && why.contains("a840410000000002") && why.contains("sent_by"), "{why}");
+    network.await_source("d1", "is rejecting", |source| source["rejecting"].is_array());
+    network.restart("d1");
+    network.await_ready("d1");
+    assert!(matches!(send(&network), [None, Some(_)]));
+
+    // Once the column is empty again, the sensor stays with the device that has come last.
+    for sent_by in ["A8:40:41:00:00:00:00:02", ""] {
+        fs::write(network.path("fleet/sensors.csv"), sensors(sent_by)).unwrap();
+        let said = crate::common::succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+        assert!(said.starts_with("~ change the periods, uploads, ranges or devices of: fridge/t\napplied"), "{said}");
+        crate::corrections::await_fleet(&network, "d1", said.split_whitespace().last().unwrap().parse().unwrap());
+        assert!(matches!(send(&network), [Some(_), None]));
+    }
 }
 
 /// Both depots are sent both hearings, as by a broker that they share.

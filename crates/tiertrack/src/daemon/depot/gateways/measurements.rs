@@ -6,6 +6,8 @@
 //!
 //! A series is remembered as one of its lines. Whether it still names the sensor, and whether a mapping chooses it, is found by reading that
 //! line again. So only a change of the fleet that bears on that line can free its sensor.
+//!
+//! The same goes for two devices that a mapping gives one name. The first has the sensor, unless the fleet's `sent_by` names another.
 
 use std::collections::HashMap;
 
@@ -51,6 +53,10 @@ pub(super) fn sort(
     for (index, reading, origin) in [Naming::Chosen, Naming::Plain, Naming::Beside].into_iter().flat_map(named) {
         let (sensor, line) = (reading.sensor, origin.line());
         let held = updated.get(sensor).or(known.get(sensor)).unwrap_or(&free);
+        if let Some(why) = refusal_of_device(sensor, origin, held, vocabulary) {
+            refused.push((index, why));
+            continue;
+        }
         let is_unopposed = origin.meant.is_empty() || held.rivals.is_empty();
         let seen_since = vocabulary.last_came(sensor);
         if is_unopposed && held.seen_since == seen_since && held.claim.as_ref().is_some_and(|claim| claim.line == line)
@@ -89,6 +95,16 @@ pub(super) fn sort(
     (refused.into_iter().map(|(index, why)| (place(index), why)).collect(), updated)
 }
 
+fn refusal_of_device(sensor: &str, new: &Origin, held: &Held, vocabulary: &Vocabulary) -> Option<String> {
+    let (device, named) = (new.device()?, vocabulary.mappings.device_of(sensor));
+    let holder = held.claim.as_ref().and_then(|claim| origin_of(&claim.line, sensor, vocabulary));
+    let meant = named.or(holder.as_ref().and_then(Origin::device)).filter(|&meant| meant != device)?;
+    let how = if named.is_some() { "is to be sent by" } else { "has come from" };
+    Some(format!(
+        "{sensor:.40} {how} device {meant:.32}, so {device:.32} is left out; name the right one under `sent_by` in sensors.csv"
+    ))
+}
+
 fn judge(sensor: &str, new: &Origin, held: &Held, vocabulary: &Vocabulary) -> Verdict {
     let (series, read) = (&new.series, |line: &String| origin_of(line, sensor, vocabulary));
     let holder = match (&held.claim, &held.untagged) {
@@ -96,6 +112,12 @@ fn judge(sensor: &str, new: &Origin, held: &Held, vocabulary: &Vocabulary) -> Ve
         (None, Some(untagged)) if untagged.may_be(series) => return Verdict::Takes,
         (None, untagged) => untagged.iter().flat_map(|it| it.lines(sensor, series)).find_map(|line| read(&line)),
     };
+    // Lines and a device are no rivals, since its past may be uploaded as lines.
+    match (holder.as_ref().and_then(Origin::device), new.device()) {
+        (Some(first), device) if device.is_none_or(|it| it == first) => return Verdict::Read,
+        (_, Some(_)) => return Verdict::Takes,
+        _ => {}
+    }
     let mut known = holder.iter().cloned().chain(held.rivals.iter().filter_map(read));
     if !new.meant.is_empty() && known.any(|it| it.naming == Naming::Chosen) {
         return Verdict::Unused;
