@@ -65,7 +65,9 @@ fn too_many_rows() -> Error {
 fn tally(query: &OneOff, every: Option<Every>, stretch: &Stretch) -> Vec<(Option<Time>, Arc<[String]>, Tally)> {
     let Some(contribution) = query.contribution(|column| stretch.subject.text(column)) else { return Vec::new() };
     let (group, mut found) = (Arc::<[String]>::from(contribution.group.clone()), Vec::new());
-    let (mut previous, mut rest) = (stretch.previous, &stretch.points[..]);
+    let is_of_group = |earlier: &Arc<Subject>| query.group_of(|column| earlier.text(column)) == contribution.group;
+    let previous = stretch.previous.filter(|_| stretch.previous_subject.as_ref().is_none_or(is_of_group));
+    let (mut previous, mut rest) = (previous, &stretch.points[..]);
     while let Some(first) = rest.first() {
         let (window, end) = every.map(|every| (every.start_of(first.time), every.end_of(first.time))).unzip();
         let (own, later) = rest.split_at(rest.partition_point(|point| end.is_none_or(|end| point.time < end)));

@@ -175,7 +175,7 @@ impl Interrupted {
 }
 
 impl Follower {
-    fn add(&mut self, trial: Trial, Stretch { subject, previous, points }: Stretch, period: &Range<Time>) {
+    fn add(&mut self, trial: Trial, Stretch { subject, previous, points, .. }: Stretch, period: &Range<Time>) {
         match self.last.take() {
             None => {
                 (self.finder, self.has_joined_late) = (finder(trial.0, &subject), previous.is_some());

@@ -20,7 +20,7 @@ use super::Ms;
 use super::corrections::Step;
 use super::fleet::Fleet;
 use super::history::History;
-use super::questions::{Aggregate, Question, ZONE, also_select, sensor_table};
+use super::questions::{Aggregate, Question, ZONE, also_select, sensor_table, words};
 use super::record::{Key, Snapshot, Timeline, Watched};
 use super::sent::Reading;
 
@@ -303,7 +303,7 @@ impl<'a> Tables<'a> {
         for table in ["latest", "readings"] {
             db.execute_batch(&format!(
                 "CREATE TABLE _{table} (_of INTEGER, _n INTEGER, value REAL, previous REAL, elapsed REAL, local_hour REAL,
-                                        PRIMARY KEY (_of, _n)) WITHOUT ROWID;
+                                        _before INTEGER, PRIMARY KEY (_of, _n)) WITHOUT ROWID;
                  CREATE VIEW {table} AS SELECT * FROM sensors CROSS JOIN _{table} ON _of = _id;"
             ))?;
         }
@@ -312,7 +312,7 @@ impl<'a> Tables<'a> {
             if question.groups.iter().any(|group| group.depots.binary_search(&depot).is_ok()) {
                 let function = if lists_values(question) { "group_concat" } else { "count" };
                 let terms = format!("{function}({})", question.argument);
-                prepared.insert(query, db.prepare(&also_select(&terms, &question.unranked))?);
+                prepared.insert(query, db.prepare(&(own_table(question) + &also_select(&terms, &question.unranked)))?);
             }
         }
         Ok(Tables { db, questions, prepared })
@@ -355,7 +355,7 @@ impl<'a> Tables<'a> {
 
     fn fill<'r>(&self, table: &str, rows: impl Iterator<Item = &'r Paired>) -> Result<()> {
         self.db.prepare_cached(&format!("DELETE FROM {table}"))?.execute([])?;
-        let mut insert = self.db.prepare_cached(&format!("INSERT INTO {table} VALUES (?, ?, ?, ?, ?, ?)"))?;
+        let mut insert = self.db.prepare_cached(&format!("INSERT INTO {table} VALUES (?, ?, ?, ?, ?, ?, ?)"))?;
         for ((reading, previous), place) in rows.zip(0_i64..) {
             let elapsed = previous.map(|previous| (reading.time - previous.time) as f64 / 1000.0);
             insert.execute((
@@ -365,6 +365,7 @@ impl<'a> Tables<'a> {
                 previous.map(|it| it.value),
                 elapsed,
                 (reading.time + ZONE.1) / 3_600_000 % 24,
+                previous.map(|it| it.sensor as i64),
             ))?;
         }
         Ok(())
@@ -389,6 +390,21 @@ impl<'a> Tables<'a> {
         }
         Ok(())
     }
+}
+
+/// "`previous` starts afresh at a relabel, in a query that groups by the changed label." This goes before such a query.
+fn own_table(question: &Question) -> String {
+    if question.group_columns.is_empty() || !words(&question.unranked).any(|it| ["previous", "elapsed"].contains(&it)) {
+        return String::new();
+    }
+    let table = if question.every.is_some() { "readings" } else { "latest" };
+    let alike = Vec::from_iter(question.group_columns.iter().map(|(name, _)| format!("other.{name} = own.{name}")))
+        .join(" AND ");
+    let is_own = format!("_before = _of OR (SELECT {alike} FROM sensors other WHERE other._id = _before)");
+    format!(
+        "WITH {table} AS (SELECT own.*, _of, _n, value, local_hour, CAST(iif({is_own}, previous, NULL) AS REAL) AS previous,
+                                 CAST(iif({is_own}, elapsed, NULL) AS REAL) AS elapsed FROM sensors own CROSS JOIN _{table} ON _of = own._id) "
+    )
 }
 
 fn common_divisor(a: Ms, b: Ms) -> Ms {

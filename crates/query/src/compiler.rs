@@ -2,6 +2,9 @@
 //!
 //! Cells share a measure when everything that decides their values is equal, down to the list of sensors with retired
 //! ones included. A later catalog only adds to those lists, so cells that differ now will differ for ever.
+//!
+//! No group's row may rest on another's reading, since a token may see only one. So where a relabel has taken a sensor from one group to
+//! another, each of its numbers has a predicate that is [apart from](Predicate::apart_from) those of other groups.
 
 use std::sync::Arc;
 
@@ -14,8 +17,12 @@ use crate::classes::{ClassNo, Classes};
 use crate::matcher::{Match, Matcher};
 use crate::rules::MonitorCompiler;
 use crate::{
-    Catalog, Cell, DepotId, Feed, Layout, Measure, PredicateNo, Query, QueryId, Recipe, SensorNo, SiteCompiler,
+    Catalog, Cell, DepotId, Feed, Layout, Measure, Predicate, PredicateNo, Query, QueryId, Recipe, Relabels, SensorNo,
+    SiteCompiler,
 };
+
+/// The matcher's numbers for predicates are below this. From here on they are of those that are apart, at one depot.
+const APART: u32 = 1 << 31;
 
 /// Makes layouts, remembering what it worked out for one depot's labels in order to be quicker with the next.
 pub struct Compiler<'a> {
@@ -34,6 +41,8 @@ struct Source<'a> {
     recipe: Arc<Recipe>,
     /// Twins have the same. It stands for the recipe, and for windows the version too, since a depot sends their entries from then.
     kind: u32,
+    /// It reads `previous`, and groups by a label.
+    parts_stays: bool,
 }
 
 /// Numbers the different lists of sensors, and of their predicates, at one depot.
@@ -63,7 +72,7 @@ impl<'a> Compiler<'a> {
             let (recipe, next) = (query.recipe(), kinds.len() as u32);
             let kind = kinds.entry((recipe, query.rule.every.and(Some(query.born))));
             let (recipe, kind) = kind.or_insert_with(|| (Arc::new(recipe), next)).clone();
-            Source { id, query, recipe, kind }
+            Source { id, query, recipe, kind, parts_stays: query.parts_stays() }
         }));
         Compiler {
             catalog,
@@ -112,11 +121,29 @@ impl<'a> Compiler<'a> {
         let (mut measures, mut version) = (Vec::<Measure>::with_capacity(self.queries.len()), 0);
         let (mut twins, mut used) = (HashMap::with_capacity(self.queries.len()), IndexSet::<_, RandomState>::default());
         let (mut sources, members) = (self.queries.iter(), &mut self.members);
-        self.matcher.scan(&self.catalog.depots[depot as usize], |classes, matches| {
-            let Source { id, query, recipe, kind } = sources.next().expect("the matcher has as many queries");
+        let (catalog, entry) = (self.catalog, &*self.catalog.depots[depot as usize]);
+        let (relabels, mut apart) =
+            (std::cell::LazyCell::new(|| Relabels::of(&entry.sensors)), IndexSet::<_, RandomState>::default());
+        self.matcher.scan(entry, |classes, matches| {
+            let Source { id, query, recipe, kind, parts_stays } =
+                sources.next().expect("the matcher has as many queries");
             for cell in matches.chunk_by(|a, b| a.group == b.group) {
                 let list = members.list_of(classes, cell);
-                let filter = members.filter_of(classes, cell, list);
+                let mut filter = members.filter_of(classes, cell, list);
+                if *parts_stays && !relabels.is_empty() {
+                    let is_other = |a: SensorNo, b: SensorNo| {
+                        let text = |no: SensorNo, label| catalog.label(entry, no.into(), label);
+                        query.group_by.iter().any(|&label| text(a, label) != text(b, label))
+                    };
+                    filter = members.with_predicates(list, filter, |no, predicate| {
+                        let others = Vec::from_iter(relabels.stay(&no).iter().map(|&other| is_other(no, other)));
+                        if others.contains(&true) {
+                            APART + apart.insert_full((predicate, others)).0 as u32
+                        } else {
+                            predicate
+                        }
+                    });
+                }
                 let number = *twins.entry((*kind, list, filter)).or_insert_with(|| {
                     let predicates = match &filter {
                         Filter::ForAll(predicate) => std::slice::from_ref(predicate),
@@ -139,7 +166,12 @@ impl<'a> Compiler<'a> {
         });
         self.members.clear();
         measures.shrink_to_fit();
-        let predicates = used.iter().map(|&number| self.matcher.predicates[number as usize].clone()).collect();
+        let plain = |number: u32| &self.matcher.predicates[number as usize];
+        let predicate = |&number: &u32| match number.checked_sub(APART).map(|place| &apart[place as usize]) {
+            Some((number, others)) => plain(*number).apart_from(others),
+            None => plain(number).clone(),
+        };
+        let predicates: Vec<Predicate> = used.iter().map(predicate).collect();
         Layout { version, measures, predicates, ..self.blank() }
     }
 }
@@ -163,6 +195,20 @@ impl Members {
         let of_class = |class| cell[cell.partition_point(|found| found.class < class)].predicate;
         let each = self.lists[list as usize].iter().map(|&no| of_class(classes.of_sensor[usize::from(no)]));
         Filter::ForEach(self.filters.insert_full(each.collect()).0 as u32)
+    }
+
+    /// The filter in which each sensor's predicate is replaced.
+    fn with_predicates(&mut self, list: u32, filter: Filter, mut replace: impl FnMut(SensorNo, u32) -> u32) -> Filter {
+        let old = match &filter {
+            Filter::ForAll(predicate) => std::slice::from_ref(predicate),
+            Filter::ForEach(number) => &self.filters[*number as usize],
+        };
+        let each =
+            Vec::from_iter(self.lists[list as usize].iter().zip(old.iter().cycle()).map(|(&no, &it)| replace(no, it)));
+        match each.iter().all(|&it| it == each[0]) {
+            true => Filter::ForAll(each[0]),
+            false => Filter::ForEach(self.filters.insert_full(each).0 as u32),
+        }
     }
 
     fn clear(&mut self) {

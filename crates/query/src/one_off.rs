@@ -64,14 +64,19 @@ impl OneOff {
 
     /// `text` gives a sensor's text in a column. `None` if none of its readings can count.
     pub fn contribution<'a>(&self, text: impl Fn(&str) -> &'a str) -> Option<Contribution> {
+        let group = || self.group_of(&text);
         let text = |label| text(self.schema.name(label));
         let filter = Some(self.parsed.condition.residue(&text)).filter(Predicate::can_hold)?;
         let parts = self.parsed.parts.iter().map(|part| {
             (part.aggregate.terms(part.aggregate.fold(), &filter, &text), part.distinct.map(|it| text(it).to_owned()))
         });
-        let group = self.parsed.group_by.iter().map(|&label| text(label).to_owned());
         let parts = Vec::from_iter(parts);
-        Some(Contribution { group: group.collect(), inputs: Inputs::of(parts.iter().map(|it| &it.0)), parts })
+        Some(Contribution { group: group(), inputs: Inputs::of(parts.iter().map(|it| &it.0)), parts })
+    }
+
+    /// A reading is the `previous` only of one in its own group.
+    pub fn group_of<'a>(&self, text: impl Fn(&str) -> &'a str) -> Vec<String> {
+        self.parsed.group_by.iter().map(|&label| text(self.schema.name(label)).to_owned()).collect()
     }
 
     /// Over no readings.

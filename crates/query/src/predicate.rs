@@ -74,6 +74,8 @@ pub(crate) enum Term {
     /// The seconds since its sensor's reading before.
     Elapsed,
     Computed(Arc<Computed>),
+    /// No reading's. It stands beyond every value, and has the bits of [`Predicate::apart_from`].
+    Apart(Arc<[u8]>),
 }
 
 /// A reading satisfies the `WHERE` just `when` this is true of it.
@@ -101,7 +103,7 @@ impl Term {
 
     fn gives(&self) -> Formula {
         match self {
-            Term::Rejected | Term::Null => Formula::constant(f64::NAN),
+            Term::Rejected | Term::Null | Term::Apart(_) => Formula::constant(f64::NAN),
             Term::Value => Formula::new(Op::Value, &[]),
             Term::Zero => Formula::constant(0.0),
             Term::One => Formula::constant(1.0),
@@ -208,6 +210,27 @@ impl Predicate {
         })
     }
 
+    /// The same for one number of a relabelled sensor. Each of `others` says whether the number at that place in its stay is in another
+    /// group, so that none of its readings is this one's `previous`. It is for a layout, and cannot be joined to another.
+    pub(crate) fn apart_from(&self, others: &[bool]) -> Predicate {
+        let bits = others.chunks(8).map(|some| some.iter().rfold(0, |bits, &is_other| bits << 1 | u8::from(is_other)));
+        let mut steps = Steps::clone(&self.0);
+        steps.cuts.push((i64::MAX, Steps::flat(Term::Apart(bits.collect()))));
+        Predicate(steps.into())
+    }
+
+    fn apart(&self) -> Option<&[u8]> {
+        if let Term::Apart(bits) = &self.0.cuts.last()?.1.first { Some(bits) } else { None }
+    }
+
+    pub(crate) fn is_apart_from_any(&self) -> bool {
+        self.apart().is_some()
+    }
+
+    pub(crate) fn is_apart_from(&self, place: usize) -> bool {
+        self.apart().and_then(|bits| bits.get(place / 8)).is_some_and(|bits| bits >> (place % 8) & 1 == 1)
+    }
+
     fn zip(&self, other: &Predicate, join: impl Fn(&Term, &Term) -> Term) -> Predicate {
         Predicate(self.0.zip(&other.0, |a, b| a.zip(b, &join)).into())
     }
@@ -215,7 +238,7 @@ impl Predicate {
     /// The most bytes that it takes in a layout.
     pub(crate) fn most_bytes(&self) -> usize {
         let of_steps = self.0.levels().map(|strip| 12 + 7 * strip.cuts.len());
-        of_steps.chain(self.formulas().map(Formula::most_bytes)).sum()
+        of_steps.chain(self.formulas().map(Formula::most_bytes)).chain(self.apart().map(<[u8]>::len)).sum()
     }
 
     fn terms(&self) -> impl Iterator<Item = &Term> {
@@ -285,7 +308,7 @@ impl Predicate {
     pub(crate) fn term(&self, reading: impl Into<Sample>, previous: Option<impl Into<Sample>>) -> Option<i64> {
         let (reading, previous) = (reading.into(), previous.map(Into::into));
         match self.at(reading, previous) {
-            Term::Rejected | Term::Null => None,
+            Term::Rejected | Term::Null | Term::Apart(_) => None,
             Term::Value => Some(reading.value),
             Term::Zero => Some(0),
             Term::One => Some(1000),

@@ -256,6 +256,14 @@ impl Query {
         conditions.flat_map(Condition::labels).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
+    /// Whether a relabel can take a sensor to another of its groups, and its reading's `previous` would then come from the last.
+    pub(crate) fn parts_stays(&self) -> bool {
+        let inner = self.aggregate.conditions();
+        self.group_by.iter().any(|label| matches!(label, Label::OfSensor(_) | Label::OfDepot(_)))
+            && (self.aggregate == Aggregate::Elapsed
+                || inner.iter().chain([&self.condition]).any(Condition::reads_previous))
+    }
+
     /// What is left to decide for a sensor with these labels.
     pub(crate) fn predicate<'a>(&self, text: &impl Fn(Label) -> &'a str) -> Predicate {
         self.aggregate.terms(self.rule.fold, &self.condition.residue(text), text)

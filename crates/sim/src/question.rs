@@ -263,6 +263,11 @@ impl Question {
         [&self.aggregate].into_iter().chain(&self.forms.beside)
     }
 
+    /// "`previous` starts afresh at a relabel, in a query that groups by the changed label."
+    pub fn groups_alike(&self, one: &Labels, other: &Labels) -> bool {
+        self.group_by.iter().all(|column| column.of(one) == column.of(other))
+    }
+
     pub fn accepts(&self, labels: &Labels, fact: &Fact) -> bool {
         self.admits(labels, fact.logged.reading, fact.previous)
     }

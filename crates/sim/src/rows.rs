@@ -263,8 +263,10 @@ impl Watch {
                 let cell = |it: Reading| {
                     Some((self.group_of[depot][usize::from(it.sensor)]?, depot, self.question.window(it.time).start))
                 };
-                let term = |it: Reading, previous| {
-                    self.question.gives(&entry.sensors[usize::from(it.sensor)].labels, it, previous)
+                let term = |it: Reading, previous: Option<Reading>| {
+                    let labels = |it: Reading| &entry.sensors[usize::from(it.sensor)].labels;
+                    let previous = previous.filter(|&before| self.question.groups_alike(labels(before), labels(it)));
+                    self.question.gives(labels(it), it, previous)
                 };
                 if let Some(cell) = cell(reading) {
                     self.heard_at.entry(cell).or_insert(logged.logged_at);
@@ -432,7 +434,11 @@ impl Watch {
                 return None;
             }
             let labels = &scene.roster.depots[depot].sensors[sensor].labels;
-            let chain = truth.chain(sensor, time);
+            let is_of_group = |it: &Reading| {
+                self.question.groups_alike(&scene.roster.depots[depot].sensors[usize::from(it.sensor)].labels, labels)
+            };
+            let chain =
+                truth.chain(sensor, time).map(|fact| Fact { previous: fact.previous.filter(is_of_group), ..fact });
             let mut run = chain.take_while(|fact| self.question.accepts(labels, fact)).peekable();
             let last = *run.peek()?;
             let held_for = self.question.held_for.unwrap_or(0);

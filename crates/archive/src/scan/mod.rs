@@ -48,6 +48,8 @@ pub struct Stretch {
     pub subject: Arc<Subject>,
     /// The reading before them in their stay. At the period's start, it is known only if that was the [`Need`].
     pub previous: Option<Point>,
+    /// What that was logged under, if it is other labels than these.
+    pub previous_subject: Option<Arc<Subject>>,
     pub points: Vec<Point>,
 }
 

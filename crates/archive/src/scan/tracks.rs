@@ -31,12 +31,13 @@ impl Track {
         }
         for (subject, mut points) in in_order(due) {
             let known = self.lasts.iter().position(|(other, _)| subject.is_in_stay_of(other));
-            let previous = known.map(|place| self.lasts.swap_remove(place).1);
+            let (earlier, previous) = known.map(|place| self.lasts.swap_remove(place)).unzip();
             self.lasts.push((subject.clone(), points[points.len() - 1]));
             points.truncate(points.partition_point(|point| point.time < period.end));
             let early = points.partition_point(|point| point.time < period.start);
             let previous = points.drain(..early).next_back().or(previous);
-            out.extend((!points.is_empty()).then_some(Stretch { subject, previous, points }));
+            let previous_subject = earlier.filter(|it| early == 0 && !Arc::ptr_eq(it, &subject));
+            out.extend((!points.is_empty()).then_some(Stretch { subject, previous, previous_subject, points }));
         }
     }
 }

@@ -137,7 +137,7 @@ fn by_day(Stretch { subject, mut points, .. }: Stretch) -> impl Iterator<Item = 
             0 => std::mem::take(&mut points).into_boxed_slice().into(),
             first => points.split_off(first),
         };
-        days.push((day, Stretch { subject: subject.clone(), previous: None, points }));
+        days.push((day, Stretch { subject: subject.clone(), previous: None, previous_subject: None, points }));
     }
     days.into_iter().rev()
 }

@@ -99,6 +99,15 @@ async fn answers_are_what_sqlite_returns() {
                     format!("SELECT {items} FROM readings WHERE {filter}({}) {group_by}", side(&condition))
                 };
             let (ours, window) = (sql(&groups, "", |it| it.0), length.map(|length| format!("local(at, '{length}')")));
+            let columns = [&groups[..], &["''"]].concat().join(" || '/' || ");
+            let is_own = format!("lag({columns}) OVER own = {columns}");
+            db.execute_batch(&format!(
+                "DROP VIEW IF EXISTS temp.readings;
+                 CREATE TEMP VIEW readings AS SELECT sensor, depot, kind, max_c, at, value, local_hour, local_weekday,
+                     CAST(iif({is_own}, previous, NULL) AS REAL) AS previous, iif({is_own}, elapsed, NULL) AS elapsed
+                 FROM main.readings WINDOW own AS (PARTITION BY sensor, stay ORDER BY at)"
+            ))
+            .unwrap();
             let groups = Vec::from_iter(window.as_deref().into_iter().chain(groups));
             let filter = format!("at >= {} AND at < {} AND ", period.start, period.end);
             let truth = rows(&db, &sql(&groups, &filter, |it| it.1.unwrap_or(it.0)));

@@ -12,6 +12,7 @@ mod coverage;
 mod excursions;
 mod note;
 mod numbers;
+mod previous;
 mod retirements;
 mod since_0_4;
 mod since_0_5;
@@ -48,6 +49,7 @@ pub const ALL: &[(Release, Steps)] = &[
     (Release::V0_3, traffic::STEPS),
     (Release::V0_4, since_0_4::STEPS),
     (Release::V0_5, retirements::STEPS),
+    (Release::V0_5, previous::STEPS),
     (Release::V0_5, since_0_5::STEPS),
 ];
 

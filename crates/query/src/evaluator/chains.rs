@@ -25,8 +25,8 @@ const FIRST_REACH: Millis = 2_000;
 pub(super) type Ends<'a> = (&'a [Option<Logged>], &'a BTreeMap<SensorNo, Time>);
 
 /// Is given a reading and its `previous`, or `None` if the log no longer has that. Returns whether to go on.
-pub(super) trait Visit: FnMut(Numbered, Option<Option<Logged>>) -> bool {}
-impl<F: FnMut(Numbered, Option<Option<Logged>>) -> bool> Visit for F {}
+pub(super) trait Visit: FnMut(Numbered, Option<Option<Numbered>>) -> bool {}
+impl<F: FnMut(Numbered, Option<Option<Numbered>>) -> bool> Visit for F {}
 
 #[derive(Clone, Debug)]
 pub(super) struct Chains {
@@ -172,10 +172,10 @@ impl Chain {
         self.heads.pop();
         self.heads.extend(previous.map(|logged| Numbered { logged, ..reading }));
         self.heads.sort_by_key(|it| it.time);
-        let next = self.heads.last().map(|it| it.logged);
+        let next = self.heads.last().copied();
         while let Some(late) = self.late.last_entry().filter(|late| next.is_none_or(|next| *late.key() > next.time)) {
             let late = late.remove();
-            if !visit(std::mem::replace(&mut reading, late), Some(Some(late.logged))) {
+            if !visit(std::mem::replace(&mut reading, late), Some(Some(late))) {
                 return false;
             }
         }

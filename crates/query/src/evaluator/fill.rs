@@ -7,7 +7,7 @@ use std::io;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use super::series::replay_stays;
+use super::series::replay_numbered;
 use super::{Evaluator, Plan, Windows, past_gap};
 use crate::{Every, Filled, Floor, Gap, Layout, Log, Measure, MeasureNo, Spans, Time, Version, gone};
 
@@ -114,13 +114,13 @@ impl FillPass {
         let (firsts, after) = (vec![due.start; plan.rhythms.len()], self.time);
         let (mut read, mut last, mut reached) = (0, after, time);
         let lasts = || Ok(log.tip_at(past_gap(log, after))?.last);
-        replay_stays(log, (&plan.relabels, *floor), lasts, (after, time), &mut |logged_at, batch, records| {
+        replay_numbered(log, (&plan.relabels, *floor), lasts, (after, time), &mut |logged_at, batch, records| {
             if logged_at > last && read >= aim.max(1) {
                 reached = last;
                 return ControlFlow::Break(());
             }
-            (read, last) = (read + (batch.len() + records.len()) as u64, logged_at);
-            batch.iter().for_each(|it| windows.add(plan, &firsts, it.reading, it.previous));
+            (read, last) = (read + (batch.readings.len() + records.len()) as u64, logged_at);
+            batch.iter().for_each(|(it, previous)| windows.add(plan, &firsts, it.reading, previous));
             windows.add_late(plan, &firsts, logged_at, records);
             // Those that the depot's evaluator has sent.
             windows.forget(due.end..self.every.start_of(logged_at));

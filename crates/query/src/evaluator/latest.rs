@@ -23,7 +23,7 @@ pub(super) struct Latest {
     /// By sensor.
     pub last: Vec<Option<Logged>>,
     /// By sensor of the layout. `None` may also mean that it is not known, where the plan does not need it.
-    previous: Vec<Option<Logged>>,
+    previous: Vec<Option<Numbered>>,
     /// By watch, if the sensor's last reading passes: the time of a proof that its run is long enough, or else of the
     /// run's first reading.
     runs: Vec<Option<Time>>,
@@ -107,7 +107,7 @@ impl LatestSearch {
             fleet,
             chains,
         } = self;
-        chains.follow(log, aim, |reading: Numbered, before: Option<Option<Logged>>| {
+        chains.follow(log, aim, |reading: Numbered, before: Option<Option<Numbered>>| {
             let (sensor, stay) = (reading.sensor, plan.relabels.stay(&reading.sensor));
             let last = plan.relabels.newest(sensor, last).expect("a chain starts at its stay's newest reading").logged;
             let (mut go_on, mut needs_previous) = (false, *reading == last && lacks_previous[usize::from(sensor)]);
@@ -118,7 +118,8 @@ impl LatestSearch {
                 let predicate = plan.predicate(watch.predicate);
                 let can_tell = before.is_some() || !predicate.reads_previous();
                 needs_previous |= searching[index] && !can_tell;
-                searching[index] &= can_tell && predicate.holds(reading, before.flatten());
+                searching[index] &=
+                    can_tell && predicate.holds(reading, plan.seen_by(watch.predicate, before.flatten()));
                 if searching[index] {
                     runs[index] = Some(reading.time);
                     searching[index] = !proves(reading.time, last, watch);
@@ -151,6 +152,14 @@ impl Latest {
         search.finish()
     }
 
+    /// Releases before 0.6.0 did not save whose a `previous` is.
+    pub fn number_previous(&mut self, plan: &Plan) {
+        for previous in self.previous.iter_mut().flatten() {
+            let is_it = |no: &&SensorNo| self.last.get(usize::from(**no)) == Some(&Some(previous.logged));
+            previous.sensor = *plan.relabels.stay(&previous.sensor).iter().find(is_it).unwrap_or(&previous.sensor);
+        }
+    }
+
     pub fn fits(&self, plan: &Plan) -> bool {
         self.previous.len() == plan.layout.sensors.len() && self.runs.len() == plan.watches.len()
     }
@@ -165,7 +174,7 @@ impl Latest {
     }
 
     #[inline]
-    pub fn add(&mut self, plan: &Plan, sensor: SensorNo, reading: Logged, previous: Option<Logged>) {
+    pub fn add(&mut self, plan: &Plan, sensor: SensorNo, reading: Logged, previous: Option<Numbered>) {
         let number = usize::from(sensor);
         if self.last.len() <= number {
             self.last.resize(number + 1, None);
@@ -175,7 +184,7 @@ impl Latest {
             *kept = previous;
         }
         for (index, watch) in plan.relabels.stay(&sensor).iter().flat_map(|&no| plan.watches_of(no)) {
-            let passes = plan.predicate(watch.predicate).holds(reading, previous);
+            let passes = plan.predicate(watch.predicate).holds(reading, plan.seen_by(watch.predicate, previous));
             self.runs[index] = passes.then(|| previous.and(self.runs[index]).unwrap_or(reading.time));
         }
     }
@@ -191,7 +200,7 @@ impl Latest {
         if let Some(kept) = self.previous.get_mut(usize::from(newest.sensor))
             && changed.readings.contains_key(&newest.time)
         {
-            *kept = series.before(newest.time)?.map(|it| it.logged);
+            *kept = series.before(newest.time)?;
         }
         for (index, watch) in plan.relabels.stay(&sensor).iter().flat_map(|&no| plan.watches_of(no)) {
             let (since, predicate) = (&mut self.runs[index], plan.predicate(watch.predicate));
@@ -205,7 +214,7 @@ impl Latest {
                 let needs_previous = predicate.reads_previous()
                     || predicate.holds(reading, None::<Logged>) && !is_proved(Some(reading.time));
                 let previous = if needs_previous { series.before(reading.time)? } else { None };
-                let passes = predicate.holds(reading, previous);
+                let passes = predicate.holds(reading, plan.seen_by(watch.predicate, previous));
                 *since = passes.then_some(reading.time).or(*since);
                 next = previous.filter(|_| passes && !is_proved(*since));
             }
@@ -258,6 +267,7 @@ impl Latest {
     ) -> Option<Option<i64>> {
         let newest = self.current(plan, sensor)?;
         let (last, previous) = (newest.logged, self.previous[usize::from(newest.sensor)]);
+        let previous = plan.seen_by(predicate, previous);
         let counts = match measure.held_for {
             _ if plan.layout.is_over(sensor, version, time) => false,
             None => plan.predicate(predicate).holds(last, previous),

@@ -39,7 +39,7 @@ pub use self::plan::MOST_MEMBERS;
 use self::plan::Plan;
 pub use self::saved::SavedEvaluator;
 pub use self::series::Numbered;
-use self::series::{LateNews, Series, replay_stays};
+use self::series::{LateNews, Series, replay_numbered};
 use self::windows::Windows;
 use crate::{
     Floor, Gap, Key, Layout, Log, Logged, Measure, MeasureNo, Monitor, Record, Replayed, SensorNo, Shared, Span, Spans,
@@ -223,7 +223,7 @@ impl Evaluator {
         while *time < to && !is_full(step.entries.len() + events.len(), read) {
             let (mut news, mut reached) = (LateNews::default(), to);
             let lasts = if plan.relabels.is_empty() { Vec::new() } else { latest.last.clone() };
-            replay_stays(
+            replay_numbered(
                 log,
                 (&plan.relabels, *floor),
                 || Ok(lasts),
@@ -233,9 +233,9 @@ impl Evaluator {
                         reached = *time;
                         return ControlFlow::Break(());
                     }
-                    let counted = batch.len() as u64 + news.take(&plan.relabels, records);
+                    let counted = batch.readings.len() as u64 + news.take(&plan.relabels, records);
                     finder.reach(logged_at - 1, &mut events);
-                    for replayed @ &Replayed { reading, previous } in batch {
+                    for (replayed @ &Replayed { reading, .. }, previous) in batch.iter() {
                         step.newest = step.newest.max(Some(reading.time));
                         latest.add(plan, reading.sensor, *Numbered::new(reading, logged_at), previous);
                         if !news.holds_back(&plan.relabels, replayed) {
@@ -366,8 +366,8 @@ fn gather(log: &dyn Log, plan: &Plan, floor: Floor, firsts: &[Time], time: Time)
     let after = if first == NEVER { time } else { log.before(first).max(floor.logged_at) };
     if after < time {
         let lasts = || Ok(log.tip_at(past_gap(log, after))?.last);
-        replay_stays(log, (&plan.relabels, floor), lasts, (after, time), &mut |logged_at, batch, records| {
-            batch.iter().for_each(|it| windows.add(plan, firsts, it.reading, it.previous));
+        replay_numbered(log, (&plan.relabels, floor), lasts, (after, time), &mut |logged_at, batch, records| {
+            batch.iter().for_each(|(it, previous)| windows.add(plan, firsts, it.reading, previous));
             windows.add_late(plan, firsts, logged_at, records);
             ControlFlow::Continue(())
         })?;

@@ -5,7 +5,8 @@ use std::io;
 use std::sync::Arc;
 
 use crate::{
-    Every, Fold, Layout, Measure, MeasureNo, Millis, Monitor, Predicate, PredicateNo, Relabels, SensorNo, Time,
+    Every, Fold, Layout, Measure, MeasureNo, Millis, Monitor, Numbered, Predicate, PredicateNo, Relabels, SensorNo,
+    Time,
 };
 
 /// A plan has a list for each rhythm and sensor. This is 256 rhythms over as many sensors as a depot can have.
@@ -113,6 +114,16 @@ impl Plan {
 
     pub fn predicate(&self, number: PredicateNo) -> &Predicate {
         &self.layout.predicates[number as usize]
+    }
+
+    /// A reading's `previous` in its stay, unless that is another group's to this predicate.
+    #[inline]
+    pub fn seen_by(&self, predicate: PredicateNo, previous: Option<Numbered>) -> Option<Numbered> {
+        if self.relabels.is_empty() || !self.predicate(predicate).is_apart_from_any() {
+            return previous;
+        }
+        let place = |no| self.relabels.stay(&no).iter().position(|&it| it == no).expect("a number is in its own stay");
+        previous.filter(|it| !self.predicate(predicate).is_apart_from(place(it.sensor)))
     }
 
     /// A sensor's watches, with their places in [`Plan::watches`].

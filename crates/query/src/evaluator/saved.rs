@@ -27,12 +27,13 @@ impl Evaluator {
 
     /// An empty disk gets these from a hub, so nothing is indexed before it is checked.
     pub fn load(
-        SavedEvaluator { layout, floor, time, latest, windows, finder }: SavedEvaluator,
+        SavedEvaluator { layout, floor, time, mut latest, windows, finder }: SavedEvaluator,
     ) -> io::Result<Evaluator> {
         let plan = Arc::new(Plan::new(layout)?);
         if !(latest.fits(&plan) && windows.fits(&plan) && finder.fits(plan.layout.sensors.len())) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the saved totals do not fit their layout"));
         }
+        latest.number_previous(&plan);
         let finder = finder.with_relabels(&plan.relabels);
         Ok(Evaluator { plan, floor, time, latest, windows, finder })
     }

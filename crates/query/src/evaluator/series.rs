@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Deref;
+use std::ops::{ControlFlow, Deref};
 
 use super::latest::admitted;
 use crate::{
@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// A reading, and the number that it was logged under.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Numbered {
     pub sensor: SensorNo,
     pub logged: Logged,
@@ -113,6 +113,7 @@ impl Changed {
     pub fn may_move(&self, since: Option<Time>, is_long: bool, predicate: &Predicate) -> bool {
         let mut within = self.readings.range(since.unwrap_or(Time::MAX)..).map(|it| it.1);
         match is_long {
+            true if predicate.is_apart_from_any() => within.next().is_some(),
             true => within.any(|&(reading, previous)| !predicate.holds(reading, previous)),
             false => within.next().is_some() || predicate.reads_previous(),
         }
@@ -128,22 +129,60 @@ pub(super) fn replay_stays(
     (after, to): (Time, Time),
     visit: &mut RecordVisitor,
 ) -> io::Result<()> {
-    if relabels.is_empty() && floor == Floor::NONE {
-        return log.replay_all(after, to, visit);
+    replay_numbered(log, (relabels, floor), last, (after, to), &mut |logged_at, batch, records| {
+        visit(logged_at, batch.readings, records)
+    })
+}
+
+/// The readings in order of one batch.
+#[derive(Clone, Copy)]
+pub(super) struct Joined<'a> {
+    pub readings: &'a [Replayed],
+    /// The number that each one's `previous` was logged under. There are none if that is always its own.
+    earlier: &'a [SensorNo],
+}
+
+impl<'a> Joined<'a> {
+    /// Each with its `previous`.
+    #[inline]
+    pub fn iter(self) -> impl Iterator<Item = (&'a Replayed, Option<Numbered>)> {
+        self.readings.iter().enumerate().map(move |(place, it)| {
+            let sensor = self.earlier.get(place).copied().unwrap_or(it.reading.sensor);
+            (it, it.previous.map(|logged| Numbered { sensor, logged }))
+        })
     }
+}
+
+/// The same, for what must know whose each `previous` is.
+pub(super) fn replay_numbered(
+    log: &dyn Log,
+    (relabels, floor): (&Relabels, Floor),
+    last: impl FnOnce() -> io::Result<Vec<Option<Logged>>>,
+    (after, to): (Time, Time),
+    visit: &mut impl FnMut(Time, Joined, &[Record]) -> ControlFlow<()>,
+) -> io::Result<()> {
+    if relabels.is_empty() && floor == Floor::NONE {
+        return log
+            .replay_all(after, to, &mut |at, readings, records| visit(at, Joined { readings, earlier: &[] }, records));
+    }
+    let mut earlier = Vec::new();
     let (mut last, mut joined) = (if relabels.is_empty() { Vec::new() } else { last()? }, Vec::new());
     log.replay_all(after.max(floor.logged_at).min(to), to, &mut |logged_at, batch, records| {
         joined.clear();
+        earlier.clear();
         for &Replayed { reading, mut previous } in batch.iter().filter(|it| floor.admits(logged_at, it.reading.time)) {
+            let mut newest = None;
             if relabels.stay(&reading.sensor).len() > 1 {
                 let no = usize::from(reading.sensor);
                 last.resize(last.len().max(no + 1), None);
                 last[no] = previous;
-                previous = relabels.newest(reading.sensor, &last).map(|it| it.logged);
+                newest = relabels.newest(reading.sensor, &last);
+                previous = newest.map(|it| it.logged);
                 last[no] = Some(Numbered::new(reading, logged_at).logged);
             }
+            earlier.push(newest.map_or(reading.sensor, |it| it.sensor));
             joined.push(Replayed { reading, previous: admitted(previous, floor) });
         }
-        visit(logged_at, &joined, records)
+        visit(logged_at, Joined { readings: &joined, earlier: &earlier }, records)
     })
 }

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::plan::{Plan, Rhythm, Tap};
-use crate::{Fold, Key, Logged, MeasureNo, Numbered, Predicate, Reading, Record, SensorNo, Span, Spans, Time};
+use crate::{Fold, Key, MeasureNo, Numbered, Predicate, Reading, Record, SensorNo, Span, Spans, Time};
 
 /// A [`Span`] that is exact, and knows whether anything is in it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -117,10 +117,10 @@ impl Windows {
 
     /// Adds a reading to its window in each rhythm, unless that window starts before the rhythm's entry in `firsts`.
     #[inline]
-    pub fn add(&mut self, plan: &Plan, firsts: &[Time], reading: Reading, previous: Option<Logged>) {
+    pub fn add(&mut self, plan: &Plan, firsts: &[Time], reading: Reading, previous: Option<Numbered>) {
         self.each_total(plan, firsts, reading, |tap, total| {
             total.is_heard = true;
-            if let Some(term) = plan.predicate(tap.predicate).term(reading, previous) {
+            if let Some(term) = plan.predicate(tap.predicate).term(reading, plan.seen_by(tap.predicate, previous)) {
                 total.add(tap.fold, term);
             }
         });
@@ -130,10 +130,11 @@ impl Windows {
     pub fn add_late(&mut self, plan: &Plan, firsts: &[Time], logged_at: Time, records: &[Record]) {
         for record in records {
             let &Record::Late { reading, before, after } = record else { continue };
-            let previous = [before, Some(reading)].map(|it| it.map(|it| Numbered::new(it, logged_at).logged));
+            let previous = [before, Some(reading)].map(|it| it.map(|it| Numbered::new(it, logged_at)));
             self.add(plan, firsts, reading, previous[0]);
             self.each_total(plan, firsts, after, |tap, total| {
-                let [old, new] = previous.map(|it| plan.predicate(tap.predicate).term(after, it));
+                let [old, new] =
+                    previous.map(|it| plan.predicate(tap.predicate).term(after, plan.seen_by(tap.predicate, it)));
                 if old != new && after != reading {
                     old.into_iter().for_each(|term| total.take_back(tap.fold, term));
                     new.into_iter().for_each(|term| total.add(tap.fold, term));

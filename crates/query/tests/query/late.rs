@@ -143,6 +143,31 @@ proptest! {
         prop_assert_eq!(Depot::relabelled_after(&history, relabelled_at).cells(&catalog.layouts()[0], &steps), expected);
     }
 
+    /// Only `for` goes on through such a relabel.
+    #[test]
+    fn no_row_of_the_group_that_a_sensor_has_come_to_rests_on_its_readings_in_another(
+        mut fleet in random::fleet(),
+        asked in vec(random::query(), 1..12),
+        (history, relabelled_at, steps) in (shuffled(), random::time(), steps()),
+    ) {
+        let queries = asked.iter().enumerate().map(|(n, asked)| (n.to_string(), asked.text.clone())).collect();
+        let mut catalog = Catalog::found(&fleet, &queries)?;
+        fleet.depots[0].labels[0] = "elsewhere".into();
+        catalog.apply(&fleet, 0)?;
+        let mut other = History(history.0.clone());
+        other.0.iter_mut().filter(|it| it.0 <= relabelled_at).flat_map(|it| &mut it.1).for_each(|it| it.value = 1000 - it.value / 2);
+        let own = |history| {
+            let mut cells = Depot::relabelled_after(history, relabelled_at).cells(&catalog.layouts()[0], &steps);
+            cells.retain(|(cell, _), _| {
+                let query = &catalog.queries[&cell.query];
+                let group = &query.groups[cell.group as usize / query.cells_per_group()];
+                query.text().held_for.is_none() && group.iter().any(|it| it == "elsewhere")
+            });
+            cells
+        };
+        prop_assert_eq!(own(&history), own(&other));
+    }
+
     #[test]
     fn queries_that_are_added_after_late_readings_have_what_they_would_have_had(
         fleet in random::fleet(),
@@ -193,7 +218,7 @@ fn a_term_that_is_replaced_in_an_ended_window_changes_a_mean_and_supersedes_a_mi
 /// The door was dairy's when it opened at 3 s, and had been relabelled by the time that an earlier opening came.
 #[test]
 fn a_reading_is_taken_back_under_its_own_labels() {
-    let sql = "SELECT line, count(*) FROM readings WHERE value = 1 AND previous = 0 GROUP BY line";
+    let sql = "SELECT line, count(*) FROM readings WHERE value = 1 AND (previous = 0 OR line = 'meat') GROUP BY line";
     let queries = [("q".into(), tiertrack_query::QueryText { every: Some("1m".into()), ..exact(sql) })].into();
     let mut catalog = Catalog::found(&fleet(&["d1 h1 a"], &["s1 d1 door dairy"]), &queries).unwrap();
     catalog.apply(&fleet(&["d1 h1 a"], &["s1 d1 door meat"]), 0).unwrap();

@@ -287,8 +287,7 @@ fn the_archive_keeps_a_reading_under_old_labels_from_the_next_owner() {
 }
 
 #[test]
-#[should_panic(expected = "it is shown the former owner's")]
-fn known_issue_a_token_sees_the_former_owners_last_value_through_previous() {
+fn a_token_does_not_see_the_former_owners_last_value_through_previous() {
     let warehouse = Warehouse::open(&[0, 0, 1, 2]);
     let query = json!({"sql": "SELECT customer, max(previous) FROM latest GROUP BY customer", "within": 0});
     warehouse.network.api("r1").put("/api/v1/queries/before", &query).unwrap();
@@ -299,4 +298,7 @@ fn known_issue_a_token_sees_the_former_owners_last_value_through_previous() {
     let logged_at = warehouse.send(0, &[(time, 5.375)]);
     warehouse.network.await_value("before", logged_at);
     assert!(!owners_in(&warehouse.get("r1", 1, "answers")).contains(&0), "it is shown the former owner's");
+    assert_eq!(warehouse.get("r1", 1, "answers?query=before")["answers"][0]["rows"][0]["value"], Value::Null);
+    warehouse.network.await_value("before", warehouse.send(0, &[(time + 1000, 6.375)]));
+    assert_eq!(warehouse.get("r1", 1, "answers?query=before")["answers"][0]["rows"][0]["value"], 5.375);
 }

@@ -97,7 +97,8 @@ impl RunSearch {
     pub fn step(&mut self, log: &dyn Log, aim: u64) -> io::Result<u64> {
         let RunSearch { finder, is_new, progress, chains } = self;
         let checkpoint = last_checkpoint(finder.time);
-        chains.follow(log, aim, |reading: Numbered, before| {
+        chains.follow(log, aim, |reading: Numbered, before: Option<Option<Numbered>>| {
+            let before = before.map(|it| it.map(|it| it.logged));
             let mut go_on = false;
             for place in finder.places_in_stay(reading.sensor) {
                 let Some(progress) = progress[place].as_mut().filter(|it| !it.is_done) else { continue };
