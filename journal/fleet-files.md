@@ -53,3 +53,18 @@ That run also showed what the first version had missed: decimal commas, and a no
 
 The gain is not in parsing. The old `check` read the folder twice and built the catalog five times, and now it does each once. What is left is a `String` for
 each field, which only a fleet in columns would remove.
+
+## In 0.6: cells that a spreadsheet has changed
+
+Merged cells left two of three fridges in no rule, and `check` said "ok". A serial number that lost its zeros retired its sensor at the next `fleet apply`. Nothing is put right, since `7` may be meant. They are warnings, from three kinds of evidence:
+
+| Evidence | Finds |
+|---|---|
+| The text that it was: a retired name, a sensor's last label, or a constant in a rule or query | Lost zeros and digits, exponents, dates, day numbers, capitals and encodings. Numbers are looked up in a sorted list, so a whole column costs no square |
+| Its look alone | Exponents, dates, errors, and a serial number that is shorter than its fellows. Only new names, or the warning would never end |
+| What watches it | An empty cell that leaves a sensor in nothing, or in no rule though the cell above would put it in one. A relabel that takes it out of its last rule |
+
+"In no rule and no query" alone misses any fleet that has a query of all its sensors. "Would gain a rule from the cell above" alone warns of every door below a vaccine fridge. So an empty cell is taken as meant if some query picks its sensor by label,
+and no other sensor has the labels that filling it would give. If every serial number has lost its zeros before the first `check`, nothing shows it, and the depot then rejects the true names.
+
+`check` of 60,000 sensors and 300 queries took 0.82 to 0.92 s of processor time before, and 0.85 to 0.94 s after (three runs each, debug builds).

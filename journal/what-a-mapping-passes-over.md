@@ -56,3 +56,23 @@ A time that fits 2000 to 2100 only in another unit is rejected with that unit's 
 So the message names the clock second.
 
 A bare `NaN` is put in quotes, and the body parsed again, only after it has failed as JSON. A good body pays nothing.
+
+## In 0.6: a message that names a sensor and yields nothing
+
+This narrows "A message with none of the values". An outside test sent ThingsBoard's shape, a list of readings under each device's name. It got 200, with none accepted and none rejected, and an unused field called `*.*`.
+
+An item that is a list of messages now stands for its entries. It is still one message if a path finds a plain value in it by number, as in `[time, value]`, so stored mappings read as before.
+
+For the rest of the kind, Shelly's news of its relay and a mistyped path have the same shape, so no test of the message tells them apart. The sensor is now always named in the unused list, and the message is rejected where that is safe:
+
+| Evidence | Rejected |
+|---|---|
+| The path's keys are all there, in order, with other levels between them or in other capitals | Always |
+| A sensor's name is a key | Always |
+| The name comes from a field or the topic, and the path is absent | If it was posted, since its sender chose to send it and reads the reply. Not by MQTT or through a `codec` |
+| The value is null or `""` | Never |
+
+The first idea was to look for the path's last key anywhere. Shelly's relay reports its own `temperature.tC`, which would have raised a standing alarm.
+
+`pick` takes one value out of a text. A regular expression would have brought a library into every depot, and a separator with an index cannot read `T=4.2 C`. Its `{}` and `*` never backtrack.
+Each picked value has a `Place` of its own, by where it starts.
