@@ -116,20 +116,37 @@ function Past({ at: { rule, sensor, open, acknowledged, explained, after } }) {
 }
 
 /** `name` keeps a note for the whole list. `chosen` is the id of one to pick out, and `filter` finds any that do not fit. */
-export function List({ title, name, list: { excursions, next }, aside, chosen, filter }) {
+export function List({ title, name, list: { excursions: all, next }, aside, chosen, filter }) {
+  const [excursions, withdrawn] = [all.filter((it) => !it.withdrawn), all.filter((it) => it.withdrawn)];
   const isAnswering = noteDrafts.get(name) !== null;
   const waiting = excursions.filter((it) => !noteThatCounts(it) && !it.explained);
   const subject = `${waiting[0]?.sensor} and ${plural(waiting.length - 1, "other excursion")}`;
   const answer = () => beginNote(name, waiting.map(({ id }) => id), subject);
   const offersAll = store.mayAcknowledge && !isAnswering && waiting.length > 1;
-  const all = offersAll && html`<button onClick=${answer}>Acknowledge these ${waiting.length}</button>`;
+  const answerAll = offersAll && html`<button onClick=${answer}>Acknowledge these ${waiting.length}</button>`;
   return html`
-    <${Card} title=${title} class="excursions" aside=${aside || all}>
+    <${Card} title=${title} class="excursions" aside=${aside || answerAll}>
       ${isAnswering && html`<${NoteForm} of=${name} />`}
       ${excursions.map((it) => html`<${Line} key=${it.id} it=${it} isChosen=${it.id === chosen} />`)}
       ${excursions.length === 0 && html`<p class="empty">None.</p>`}
       ${next && filter && html`<p class="note">These are the newest ${excursions.length}. <a href=${listHref({ ...filter, after: next })}>There are more.</a></p>`}
     <//>
+    ${withdrawn.length > 0 && html`
+      <${Card} title="Withdrawn, since later readings disproved them" class="excursions withdrawn">
+        ${withdrawn.map((it) => html`<${Withdrawn} key=${it.id} it=${it} isChosen=${it.id === chosen} />`)}
+      <//>
+    `}
+  `;
+}
+
+/** It has no length and no values. It stays for the sake of its notes, and of whoever was paged. */
+function Withdrawn({ it: { id, sensor, depot: site, rule, start, joined_to, acknowledgements }, isChosen }) {
+  const why = joined_to ? html`It is a part of <a href=${href({ view: "sensors", sensor, excursion: joined_to })}>another</a>.` : "It did not last long enough.";
+  return html`
+    <div class="disproved" aria-selected=${isChosen} data-excursion=${id}>
+      <p><a href=${href({ view: "sensors", sensor })}>${sensor}</a> at ${site}, ${rule}, from ${moment(start)} UTC. <span class="dim">${why}</span></p>
+      <${Notes} notes=${acknowledgements} />
+    </div>
   `;
 }
 
@@ -178,7 +195,7 @@ function Line({ it, isChosen }) {
           ${it.cut && html`<${Badge} tone="warn" title="A lost disk, or a change of rule or fleet, ended it">cut<//>`}
           ${it.end !== null && it.listed_at - it.end > LATE_MS && html`<${Badge} tone="open">learned of late<//>`}
         </b>
-        <span class="dim">${it.end === null ? "since" : "from"} ${moment(it.start)}${it.end !== null && ` to ${until(it)}`} UTC${it.end === null && " · its values may be 30 s behind"}</span>
+        <span class="dim">${it.end === null ? "since" : "from"} ${moment(it.start)}${it.end !== null && ` to ${until(it)}`} UTC${it.end === null && " · its values may be 30 s behind"}${it.min_max_exact === false && " · its values may have been less extreme"}</span>
       </a>
       <div class="owner">
         ${acknowledged ? html`<b>${author(acknowledged)}</b>` : !store.mayAcknowledge && !it.explained && html`<span class="dim">${isDepot ? "no note here" : "nobody yet"}</span>`}

@@ -88,7 +88,7 @@ export function returnFocus() {
 /** @param {string} note */
 function flawOf(note) {
   if (note.trim() === "") return "write what was found, and what was done";
-  return [...note].length > LONGEST_NOTE ? `it has ${[...note].length} characters, and there is room for ${LONGEST_NOTE}` : null;
+  return [...note].length > LONGEST_NOTE ? `write up to ${LONGEST_NOTE} characters, where this has ${[...note].length}` : null;
 }
 
 /** One sentence for each note that was saved and has not arrived. */

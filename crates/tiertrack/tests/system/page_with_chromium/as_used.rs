@@ -163,3 +163,27 @@ fn a_cleared_alarms_reason_has_a_phones_width() {
     page.check_layout("phone-cleared");
     assert!(page.evaluate("document.querySelector('.cleared .wide').offsetWidth").as_i64() > Some(280));
 }
+
+#[test]
+fn an_excursion_that_is_withdrawn_is_apart_and_in_no_count_on_the_page_and_in_a_report() {
+    let (network, start) = (Network::start_with(fleet_with_defrosts, &crate::archive::QUICK), now() - DAY);
+    upload(&network, "t1", [(start, 12.0), (start + 6000, 12.0), (start + 7000, 4.0)]);
+    let id = await_excursion(&network, "r1", "")["id"].take();
+    network.api("r1").post("/api/v1/excursions/acknowledge", &json!({"ids": [id], "note": "Looked in"})).unwrap();
+    upload(
+        &network,
+        "t1",
+        [(start + 3000, 4.0), (start + MINUTE, 12.0), (start + 2 * MINUTE, 12.0), (start + 3 * MINUTE, 4.0)],
+    );
+    let mut page = sign_in(&network, &network.token);
+    go(&mut page, "#/excursions?history=yes");
+    page.see(".withdrawn .disproved", "Looked in");
+    page.see(".excursion", "lasted 2 min");
+    page.see(".headline", "1 to acknowledge");
+    assert_eq!((page.texts(".excursion").len(), page.texts(".withdrawn button").len()), (1, 0));
+    page.check_layouts("withdrawn");
+
+    crate::archive::await_past(&network, "d1", "archived_to", now());
+    let report = succeeded(crate::archive::with_archive(&network, &["report", "--sensor", "t1"]));
+    assert!(["Excursions: 1<", "not counted above: 1<", "Looked in"].iter().all(|it| report.contains(it)), "{report}");
+}

@@ -41,6 +41,11 @@ pub struct Excursion {
     pub start: Time,
     pub end: Option<Time>,
     pub cut: bool,
+    /// Later readings have shown that it did not happen, or was a part of another.
+    #[serde(default)]
+    pub withdrawn: bool,
+    pub joined_to: Option<String>,
+    pub min_max_exact: Option<bool>,
     min: Option<f64>,
     max: Option<f64>,
     pub acknowledgements: Vec<Acknowledgement>,
@@ -59,7 +64,8 @@ pub struct Acknowledgement {
 
 impl Excursion {
     pub fn times(&self) -> Range<Time> {
-        self.start..self.end.unwrap_or(Time::MAX)
+        // One that is withdrawn has only its first moment.
+        self.start..self.end.unwrap_or(Time::MAX).max(self.start + Time::from(self.withdrawn))
     }
 
     pub fn values(&self) -> Option<(f64, f64)> {

@@ -76,8 +76,19 @@ fn summary(sections: &[Section]) -> Markup {
 }
 
 fn section(section: &Section, whole: &Range<Time>) -> Markup {
-    let Section { sensor, depots, figures, why_less, causes, reach, rejected, pending, excursions, why_fewer } =
-        section;
+    let Section {
+        sensor,
+        depots,
+        figures,
+        why_less,
+        causes,
+        reach,
+        rejected,
+        pending,
+        excursions,
+        withdrawn,
+        why_fewer,
+    } = section;
     let labels = sensor.labels.iter().filter(|(column, value)| *column != "depot" && !value.is_empty());
     let depots = if depots.is_empty() { sensor.labels.get("depot").cloned() } else { Some(depots.join(", ")) };
     let about: Vec<_> = depots
@@ -132,6 +143,7 @@ fn section(section: &Section, whole: &Range<Time>) -> Markup {
             h3 { "Excursions: " (excursion_count(section).as_deref().unwrap_or("not looked up, since no control room was given")) }
             @if let Some(why) = why_fewer { p.flag { "Some may be missing, since " (why) "." } }
             (excursion_list(excursions.as_deref().unwrap_or_default(), figures))
+            @if !withdrawn.is_empty() { (withdrawn_list(withdrawn)) }
         }
     }
 }
@@ -243,7 +255,10 @@ fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
                         @let unknown = figures.time_in_gaps_within(&part);
                         td.time { (span(part.end - part.start)) @if unknown > 0 { br; (span(unknown)) " of it in gaps" } }
                         @match it.values() {
-                            Some((min, max)) => td.time { (min) " to " (max) @if *is_shared { br; "in this section" } },
+                            Some((min, max)) => td.time {
+                                (min) " to " (max)
+                                @if *is_shared { br; "in this section" } @else if it.min_max_exact == Some(false) { br; "or less extreme" }
+                            },
                             None => td { "None of its readings is in this section" },
                         }
                         @if it.values().is_none() {
@@ -254,6 +269,23 @@ fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
                             td { @for it in acknowledgements { div { (acknowledgement(it)) } } }
                         }
                     }
+                }
+            }
+        }
+    }
+}
+
+fn withdrawn_list(excursions: &[Excursion]) -> Markup {
+    html! {
+        h3 { "Withdrawn, and not counted above: " (excursions.len()) }
+        table {
+            thead { tr { th { "Rule" } th { "From" } th { "Later readings showed" } th { "Notes" } } }
+            @for Excursion { rule, start, joined_to, acknowledgements, .. } in excursions {
+                tr {
+                    td { (rule) }
+                    td.time { (when(*start)) }
+                    td { @if joined_to.is_some() { "That it was a part of another" } @else { "That it did not last long enough" } }
+                    td { @for it in acknowledgements { div { (acknowledgement(it)) } } }
                 }
             }
         }

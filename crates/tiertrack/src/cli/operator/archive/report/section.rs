@@ -32,7 +32,9 @@ pub struct Section {
     pub pending: usize,
     /// `None` if no root was asked.
     pub excursions: Option<Vec<Excursion>>,
-    /// Why there may be more of those, if there may.
+    /// They are in no count.
+    pub withdrawn: Vec<Excursion>,
+    /// Why there may be more excursions, if there may.
     pub why_fewer: Option<String>,
 }
 
@@ -95,6 +97,8 @@ impl Sources<'_> {
         let figures = figures.finish();
         excursions.iter_mut().for_each(|all| all.retain(|it| !figures.is_elsewhere(it.times())));
 
+        let withdrawn = Vec::from_iter(excursions.iter_mut().flat_map(|all| all.extract_if(.., |it| it.withdrawn)));
+
         let mut notes = Vec::from_iter(self.selection.rejections(name).await?);
         notes.retain(|it| !figures.is_elsewhere(it.dates().0..it.dates().1 + 1));
         let pending =
@@ -134,6 +138,7 @@ impl Sources<'_> {
             rejected,
             figures,
             excursions,
+            withdrawn,
             why_fewer: self.sight.why_fewer(|only| {
                 !(self.may_lack_column && life.is_retired()) && life.is_under(only, self.subject, &share)
             }),
