@@ -124,17 +124,6 @@ impl Condition {
         whole
     }
 
-    /// Or `elapsed`.
-    pub fn reads_previous(&self) -> bool {
-        match self {
-            Condition::All(parts) | Condition::Any(parts) => parts.iter().any(Condition::reads_previous),
-            Condition::Text(..) => false,
-            Condition::Numbers(predicate) => predicate.reads_previous(),
-            Condition::Limit(column, ..) => *column == Number::Previous,
-            Condition::Computed(expression) => expression.reads_previous(),
-        }
-    }
-
     /// The labels that it reads, in order.
     pub fn labels(&self) -> Vec<Label> {
         let mut labels = match self {
