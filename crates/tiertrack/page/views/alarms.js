@@ -16,7 +16,7 @@ const Kind = ({ alarm }) => html`<${Badge} tone=${tone(alarm)}>${title(alarm)}</
 
 function subject({ depot, hub, root, query, group }) {
   if (depot !== undefined) return [`depot ${depot}`, href({ view: "network", depot })];
-  if (query === undefined) return [hub !== undefined ? `hub ${hub}` : `root ${root}`, href({ view: "network" })];
+  if (query === undefined) return [hub !== undefined ? `hub ${hub}` : root === "the roots" ? root : `root ${root}`, href({ view: "network" })];
   if (Object.keys(group).length === 0) return [query, href({ view: "answers", query })];
   return [`${query} · ${groupName(group)}`, href({ view: "answers", query, group: groupKey(group) })];
 }

@@ -119,6 +119,7 @@ function Answer({ answer, text, at }) {
     <${Card} class="rows" aside=${controls}
       title="${plural(all.length, "row")}${doubtful ? `, ${doubtful} ${all[0].partialSince ? "partial" : "not current"}` : ""}">
       ${rows.length > 0 && html`<${RowTable} answer=${answer} rows=${rows} chosen=${row} />`}
+      ${hasEarlier && answer.since !== null && html`<p class="note">There are older windows, since it began on ${moment(answer.since)} UTC.</p>`}
       <${Trouble} fetched=${past} />
       ${isPast && past.data && all.length === 0 && html`<p class="empty">The root has no such window of this answer.</p>`}
       ${answer.since > store.time && html`<p class="empty">Its first window starts at ${moment(answer.since)} UTC.</p>`}

@@ -21,6 +21,7 @@ const [CARD_PX, LINE_PX] = [208, 21];
 export function Overview() {
   return html`
     <${Vitals} />
+    <${Vault} />
     <div class="watched">
       ${pins.answers().map((answer) => html`<${Watched} key=${answer.name} answer=${answer} />`)}
       ${pins.missing().map((name) => html`<${Deleted} key=${name} name=${name} />`)}
@@ -30,6 +31,12 @@ export function Overview() {
       <${Card} title="Alarms" class="fill" aside=${html`<a href="#/alarms">History</a>`}><${AlarmList} /><//>
     </div>
   `;
+}
+
+function Vault() {
+  const { vault = "whole", vault_failure: why } = store.status ?? {};
+  const state = vault === null ? "No vault" : `The vault is behind${why ? ` (${why})` : ""}`;
+  return vault !== "whole" && html`<p class="card warning vault">${state}: if every root is lost, a restore takes coverage back.</p>`;
 }
 
 export function Vitals() {

@@ -187,3 +187,11 @@ fn an_excursion_that_is_withdrawn_is_apart_and_in_no_count_on_the_page_and_in_a_
     let report = succeeded(crate::archive::with_archive(&network, &["report", "--sensor", "t1"]));
     assert!(["Excursions: 1<", "not counted above: 1<", "Looked in"].iter().all(|it| report.contains(it)), "{report}");
 }
+
+#[test]
+fn the_overview_says_that_there_is_no_vault() {
+    let network = Network::start_without_vault();
+    let mut page = sign_in(&network, &network.token);
+    go(&mut page, "#/overview");
+    page.see(".vault", "No vault");
+}

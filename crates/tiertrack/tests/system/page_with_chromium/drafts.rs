@@ -73,6 +73,7 @@ fn a_draft_outlasts_other_views_a_reload_and_a_sign_out_and_is_nobody_elses() {
         page.click("button", "Sign out");
         page.fill("[name=token]", token);
         page.click("button", "Enter");
+        page.click("nav a", "Answers");
         page.see(".finder a", "total");
         page.texts(".finder .draft").len()
     };
