@@ -167,6 +167,8 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Founding a national fleet](founding-a-national-fleet.md)
 
 **Checking and tools**
+- [The tests pin bugs, and not timings](unpinned-timing.md)
+- [`./test` builds once, and waits once](one-build-for-tests.md)
 - [Keeping a failing seed as a plan](kept-plans.md)
 - [A checker that shares nothing with the system](checker.md)
 - [Making the protocol readable](readable-code.md)
