@@ -38,20 +38,21 @@ def _ids(excursions: list[Json]) -> set[str]:
 
 
 def _judge_listed(run: Run, listed: list[Json], asked_at: int, verdict: Verdict) -> None:
+    """Readings that were covered just after the snapshot may have changed it, so only the last list must have it exactly."""
     overlapping = [
         excursion
         for excursion in listed
         if (excursion["sensor"], excursion["depot"]) == (run.sensor, run.depot)
         and excursion["start"] < (run.end or math.inf)
-        and run.start < (excursion["end"] or math.inf)
+        and (run.start < (excursion["end"] or math.inf) or run.start == excursion["start"])
     ]
-    uncut = sum(not excursion["cut"] for excursion in overlapping)
-    verdict.check(Promise.LISTED, overlapping and (uncut <= 1 or run.end is None), asked_at, run, overlapping)
+    starts = [excursion["start"] for excursion in overlapping if not excursion["cut"]]
+    verdict.check(Promise.LISTED, overlapping and len(starts) == len(set(starts)), asked_at, run, overlapping)
 
 
 def _judge_true_runs(facts: Facts, verdict: Verdict) -> None:
-    runs, excursions = list(facts.runs()), facts.excursions
-    for excursion in excursions:
+    runs, excursions = list(facts.runs()), [e for e in facts.excursions if not e["withdrawn"]]
+    for excursion in facts.excursions:
         stay = facts.stays.get((excursion["sensor"], excursion["depot"]), [])
         is_warm = any(reading.time == excursion["start"] and reading.value > LIMIT for reading in stay)
         verdict.check(Promise.TRUE_RUNS, is_warm, excursion)
@@ -60,8 +61,8 @@ def _judge_true_runs(facts: Facts, verdict: Verdict) -> None:
         """Extremes are exact only once a run has ended."""
         return run if run.end else run[:4]
 
-    for (sensor, _), stay in facts.stays.items():
-        if sensor not in facts.moves and all(a.logged_at <= b.logged_at for a, b in itertools.pairwise(stay)):
+    for sensor, _ in facts.stays:
+        if sensor not in facts.moves:
             listed = {outline(Run(*(e[key] for key in Run._fields))) for e in excursions if e["sensor"] == sensor}
             true = {outline(run) for run in runs if run.sensor == sensor}
             verdict.check(Promise.TRUE_RUNS, listed == true, "listed", listed - true, "true", true - listed)

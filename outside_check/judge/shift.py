@@ -22,7 +22,7 @@ def judge(facts: Facts, verdict: Verdict) -> None:
     }
     strangers = paged - {excursion["id"] for excursion in excursions}
     verdict.check(Promise.PAGED, not strangers, "paged, and not listed", strangers)
-    for excursion in excursions:
+    for excursion in (it for it in excursions if not it["withdrawn"]):
         is_in_hand = excursion["explained"] or (excursion["acknowledged"] and excursion["end"])
         verdict.check(Promise.PAGED, is_in_hand or excursion["id"] in paged, excursion)
         _judge_explanation(facts, excursion, verdict)
