@@ -1,5 +1,7 @@
 # Excursions travel as events between cursors
 
+Since 0.6.0, late readings [correct excursions](true-runs.md), and no longer only widen them.
+
 **Problem.** Alarms were raised on rows, and failed the people that they were for. The page said "it was 1, with an alarm
 above 0", with no fridge and no temperature. A second fridge in the same depot paged nobody, since the row was already
 breached. A freezer that thawed and froze again while its uplink was down raised nothing, since a row over `latest` has no

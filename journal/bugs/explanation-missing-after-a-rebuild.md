@@ -11,3 +11,5 @@ What is left to try is to tell of the explanation once the log has come.
 Seeds 3000997 and 3001504 fail alike, each just after a clone has been rebuilt from saved totals that are later than the excursion's start.
 
 **Test.** The plan of that seed.
+
+**Fixed in 0.6.0,** by [a short wait, and telling again](../true-runs.md#a-gap-is-never-an-answer).

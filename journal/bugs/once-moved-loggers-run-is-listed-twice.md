@@ -1,6 +1,6 @@
 # A once-moved logger's run is listed twice after an edit of its rule
 
-It is [open](../../docs/known-issues/lost-or-doubled/a-once-moved-loggers-run-is-listed-twice-after-an-edit-of-its-rule.md), and no fix has been tried.
+It was open until [belated events were marked](../true-runs.md#marks), and no fix has been tried.
 
 **Found by** an outside test of excursions, on real processes.
 

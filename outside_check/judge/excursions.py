@@ -38,7 +38,7 @@ def _ids(excursions: list[Json]) -> set[str]:
 
 
 def _judge_listed(run: Run, listed: list[Json], asked_at: int, verdict: Verdict) -> None:
-    """Readings that were covered just after the snapshot may have changed it, so only the last list must have it exactly."""
+    """Later readings may have changed it since the snapshot, so only the last list must have it exactly."""
     overlapping = [
         excursion
         for excursion in listed

@@ -46,21 +46,11 @@ pub(super) struct Holes {
     filled_at: Option<Mono>,
     /// When intake was first refused for the fetches that are running.
     refusing_since: Option<Mono>,
-    /// The last that a late reading was logged beside. Its run may reach into that, so reports wait while it is fetched.
-    beside_late: Option<Mark>,
     /// As in the last welcome.
     pub boot_ends: Vec<Mark>,
 }
 
 impl Holes {
-    pub fn note_late_beside(&mut self, gap: Gap) {
-        self.beside_late = Some(gap.end);
-    }
-
-    pub fn holds_report(&self) -> bool {
-        self.beside_late.is_some_and(|end| self.fetching.contains_key(&end) && !self.has_had(end))
-    }
-
     /// Whether trimming has to wait.
     pub fn keeps_what_was_fetched(&self, mono: Mono) -> bool {
         self.filled_at.is_some_and(|at| mono - at < FETCHED_IS_KEPT)

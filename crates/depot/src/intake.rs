@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::io;
 
-use tiertrack_query::{Batch, Log, Reading, SensorNo, Time, Version};
+use tiertrack_query::{Batch, Log, Reading, Record, SensorNo, Time, Version};
 
 use super::judging::{Draft, Judge, Verdict};
 use super::{Depot, Origin};
@@ -250,9 +250,11 @@ impl<L: Log> Depot<L> {
             }
             verdicts.push((index, verdict));
         }
-        let (draft, rest_from) = (judge.draft, order[verdicts.len()..].iter().copied().min());
-        draft.lacks.max(draft.rules_lack).map_or(Ok(()), |gap| self.lacks(now, gap))?;
-        draft.rules_lack.into_iter().for_each(|gap| self.holes.note_late_beside(gap));
+        let (mut draft, rest_from) = (judge.draft, order[verdicts.len()..].iter().copied().min());
+        draft.lacks.map_or(Ok(()), |gap| self.lacks(now, gap))?;
+        if matches!(origin, Origin::Passed | Origin::Cleared(_) | Origin::Accepted) && draft.has_counted_any() {
+            draft.others.push(Record::HeldUp);
+        }
         let mut receipt = Receipt { fleet: self.numbering.layout.fleet, rest_from, ..Receipt::default() };
         for (index, verdict) in verdicts {
             match verdict {

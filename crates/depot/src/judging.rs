@@ -36,8 +36,6 @@ pub(super) struct Judge<'a, L> {
     added: HashMap<&'a str, Added>,
     /// By the first number of each stay, the last late reading that it has added, and the one after that.
     late: HashMap<SensorNo, (Reading, Reading)>,
-    /// Once it is needed: the longest `for` of any rule, if the log has a gap.
-    rules_reach: Option<Option<Millis>>,
     pub draft: Draft,
 }
 
@@ -52,13 +50,15 @@ pub(super) struct Draft {
     pub has_rival: bool,
     /// The last gap that some of those wait for.
     pub lacks: Option<Gap>,
-    /// The last gap that the run of a late reading may reach into.
-    pub rules_lack: Option<Gap>,
     /// The sensors that have just sent late readings.
     pub late: BTreeSet<SensorNo>,
 }
 
 impl Draft {
+    pub fn has_counted_any(&self) -> bool {
+        !self.readings.is_empty() || self.others.iter().any(|it| matches!(it, Record::Late { .. }))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.readings.is_empty() && self.others.is_empty()
     }
@@ -84,16 +84,7 @@ fn rejected(reason: Reason, why: impl Into<String>) -> Verdict {
 impl<'a, L: Log> Judge<'a, L> {
     pub fn new(depot: &'a Depot<L>, now: Now, origin: Origin) -> Self {
         let spread = Spread::new(&depot.numbering.layout);
-        Judge {
-            depot,
-            now,
-            origin,
-            spread,
-            added: HashMap::new(),
-            late: HashMap::new(),
-            rules_reach: None,
-            draft: Draft::default(),
-        }
+        Judge { depot, now, origin, spread, added: HashMap::new(), late: HashMap::new(), draft: Draft::default() }
     }
 
     /// Without a `number`, it goes under its sensor's present one.
@@ -232,7 +223,6 @@ impl<'a, L: Log> Judge<'a, L> {
         {
             return Ok(Position::Between(Some(before), after));
         }
-        self.fetch_for_rules(reading)?;
         let before = log.reading_before(stay, reading.time, Time::MAX);
         match before.and_then(|before| Ok((before, log.reading_after(stay, reading.time, Time::MAX)?))) {
             Ok((before, after)) => {
@@ -247,19 +237,6 @@ impl<'a, L: Log> Judge<'a, L> {
                 Ok(Position::Unknown(Doubt::Hole))
             }
         }
-    }
-
-    /// A run is followed only as far as a gap. So one within a rule's `for` of the reading before a late one is fetched first, if that can be done.
-    fn fetch_for_rules(&mut self, Reading { sensor, time, .. }: Reading) -> io::Result<()> {
-        let (log, numbering) = (&self.depot.log, &self.depot.numbering);
-        let longest = || numbering.layout.monitors.iter().map(|it| it.terms.held_for).max();
-        let before = |time| log.reading_before(numbering.relabels.stay(&sensor), time, Time::MAX);
-        if let Some(held_for) = *self.rules_reach.get_or_insert_with(|| longest().filter(|_| !log.gaps().is_empty()))
-            && let Err(error) = before(time).and_then(|it| before(it.map_or(time, |it| it.time) - held_for))
-        {
-            self.draft.rules_lack = self.draft.rules_lack.max(Some(gap_in(&error, log).ok_or(error)?));
-        }
-        Ok(())
     }
 
     fn add(&mut self, name: &'a str, added @ Added { reading, position }: Added) -> Result<Verdict, IntakeError> {

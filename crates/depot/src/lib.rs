@@ -33,6 +33,7 @@ mod parents;
 mod pending;
 mod read_ahead;
 mod rebase;
+mod recheck;
 mod rejected;
 mod rejection_log;
 mod reporting;
@@ -41,6 +42,7 @@ mod resets;
 mod rest;
 mod retirement;
 mod revival;
+mod rule_gaps;
 mod sealing;
 mod sequel;
 mod session;
@@ -89,6 +91,7 @@ use self::opening::HeldWelcome;
 use self::parents::Parents;
 use self::pending::{Judging, PendingIndex};
 pub use self::pending::{MOST_PENDING, Origin, pending_in};
+pub use self::recheck::Rechecked;
 use self::rejected::Unnoted;
 use self::rejection_log::RejectionLog;
 pub use self::requests::Searched;
@@ -213,6 +216,7 @@ pub struct Depot<L> {
     former_ids: Option<local::FormerIds>,
     /// The time of a cursor from which it cannot report, and the gap that that needs.
     dead_end: Option<(Time, Gap)>,
+    rule_gaps: rule_gaps::RuleGaps,
     fault: Option<String>,
     out: Outbox,
 }
@@ -293,6 +297,7 @@ impl<L: Log> Depot<L> {
             hearings_read: Default::default(),
             former_ids: None,
             dead_end: None,
+            rule_gaps: Default::default(),
             fault: None,
             out: Outbox::default(),
             note,

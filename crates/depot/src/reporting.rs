@@ -28,7 +28,6 @@ impl<L: Log> Depot<L> {
         let clock = self.clock.at(now);
         let to = session.next_time(if self.sealed > clock + SEAL_LEASE { self.sealed } else { clock });
         let is_too_soon = self.parents.is_out_of_touch(now.mono)
-            || self.holes.holds_report()
             || self.awaits_revival(now.mono)
             || self.closes_on_kept()
             || self.leans_on_earlier_boot(to)?;
@@ -53,7 +52,7 @@ impl<L: Log> Depot<L> {
                 return Ok(());
             }
         }
-        let (facts, log_id) = (self.facts(), self.log_id());
+        let (facts, log_id, patience) = (self.facts(), self.log_id(), self.patience(now.mono));
         let rule_end = self.session.as_ref().and_then(|it| self.next_rule_end(it.cursor)).unwrap_or(Time::MAX);
         let hole = self.session.as_ref().and_then(|it| self.hole_to_show(now, it.cursor.hole, it.cursor.time));
         let session = self.session.as_mut().expect("it was there a moment ago");
@@ -76,13 +75,19 @@ impl<L: Log> Depot<L> {
         session.lead = self.clock.lead(now);
         let report = session.report(
             now.mono,
-            (&self.log, self.looking_back.so_far()),
+            (&self.log, self.looking_back.so_far(), patience),
             &self.archiver,
             (to, limit),
             (log_id, hole),
             (&facts, rejecting, clock_error),
         );
-        let mut report = report?;
+        let mut report = match report? {
+            Ok(report) => report,
+            Err(gap) => {
+                self.await_gap(now.mono, gap);
+                return Ok(());
+            }
+        };
         // Damage that this meets is dealt with when the hub asks for those records.
         report.records = self.supplier.for_report(&self.log, (from, report.cursor), is_first).unwrap_or_default();
         self.snapshots.keep(&session.evaluator, session.cursor);
@@ -91,6 +96,7 @@ impl<L: Log> Depot<L> {
             None => self.log.harden(),
         }
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
+        self.note_unexplained(&report.excursions);
         self.begin_rest(now.mono);
         self.fault = None;
         report.lost = lost_between(&self.log.tip().facts, from.time, report.cursor.time);

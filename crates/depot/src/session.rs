@@ -8,8 +8,8 @@ use std::io;
 use std::sync::Arc;
 
 use tiertrack_query::{
-    Allowance, Evaluator, ExcursionEvent, Facts, Log, LookBack, MeasureNo, Millis, OpenCache, Preview, Stage, Step,
-    Time, Version, as_repeatable, explain, restated_afresh,
+    Allowance, Evaluator, ExcursionEvent, Facts, Gap, Log, LookBack, MeasureNo, Millis, OpenCache, Preview, Stage,
+    Step, Time, Version, as_repeatable, explain, marked, restated_afresh,
 };
 
 use super::archive::Archiver;
@@ -19,6 +19,7 @@ use super::hearing::rule_ends_after;
 use super::local::FormerIds;
 use super::numbering::Numbering;
 use super::resets::Resets;
+use super::rule_gaps::Patience;
 use super::silence::{freshness, silent};
 use super::upload::{Trickle, Upload};
 use tiertrack_protocol::backlog::{MOST_LATE, MOST_OLD, STEP_ENTRIES, is_backlog};
@@ -287,6 +288,7 @@ impl Session {
     /// Takes a step further towards `to`, by about so many entries at `most`.
     fn extend(&mut self, step: &mut Step, log: &dyn Log, to: Time, most: usize) -> io::Result<()> {
         let (rest, measures) = (self.evaluator.advance(log, to, most, STEP_READINGS)?, &self.numbering.layout.measures);
+        step.gaps.extend(rest.gaps);
         for (key, span) in rest.entries {
             merge_into(&mut step.entries, key, measures[key.id as usize].rule, span);
         }
@@ -302,6 +304,7 @@ impl Session {
         (old, facts): (Cursor, &Facts),
         look_back: Option<&LookBack>,
         own: Vec<ExcursionEvent>,
+        mut starts: Vec<ExcursionEvent>,
     ) -> io::Result<Vec<ExcursionEvent>> {
         let recall = |events, are_previews| match &self.former_ids {
             Some(ids) => ids.recall(&self.numbering, (self.restore_id, self.evaluator.time()), events, are_previews),
@@ -337,10 +340,8 @@ impl Session {
                 _ => None,
             }
         };
-        let is_past_end = |event: &ExcursionEvent| {
-            ended.get(&event.rule).is_some_and(|&terms| old.is_past_end_of(terms))
-                && !self.numbering.is_belated(facts, event)
-        };
+        let has_ended = |event: &ExcursionEvent| ended.get(&event.rule).is_some_and(|&terms| old.is_past_end_of(terms));
+        let is_past_end = |event: &ExcursionEvent| has_ended(event) && !self.numbering.is_belated(log, facts, event);
         let is_due = |event: &ExcursionEvent| is_in_time(event) && !is_past_end(event);
         for events in [&mut found, &mut own] {
             for event in std::mem::take(events).into_iter().filter_map(up_to_retirement) {
@@ -358,22 +359,23 @@ impl Session {
         let at_root =
             |event: ExcursionEvent| Some(ExcursionEvent { sensor: self.numbering.at_root(event.sensor)?, ..event });
         found.append(&mut own);
+        starts.extend(&found);
         let mut explained =
-            explain(log, (layout, &self.numbering.relabels), (old.time, self.evaluator.time()), &found)?;
+            explain(log, (layout, &self.numbering.relabels), (old.time, self.evaluator.time()), &starts)?;
         explained.retain(|event| !is_past_end(event));
-        Ok(found.into_iter().chain(explained).filter_map(at_root).collect())
+        Ok(marked([found, explained].concat(), Stage::Belated, has_ended).into_iter().filter_map(at_root).collect())
     }
 
-    /// Moves towards `to`, but not past `limit`.
+    /// Moves towards `to`, but not past `limit`. If that needs a gap which may yet be filled, it stays where it is and returns the gap.
     pub fn report(
         &mut self,
         mono: Mono,
-        (log, look_back): (&dyn Log, Option<&LookBack>),
+        (log, look_back, patience): (&dyn Log, Option<&LookBack>, Patience),
         archiver: &Archiver,
         (to, limit): (Time, Time),
         (log_id, hole): (LogId, Option<(Time, Time)>),
         (facts, rejecting, clock_error): (&Facts, Reasons, i32),
-    ) -> io::Result<DepotReport> {
+    ) -> io::Result<Result<DepotReport, Gap>> {
         let layout = self.numbering.layout.clone();
         let (old, measures) = (self.cursor, &layout.measures);
         let events = self.evaluator.events_to_repeat(old.fleet, !self.has_reported);
@@ -385,6 +387,7 @@ impl Session {
             entries = self.evaluator.backfill(log, old.version)?;
         }
         let most = if self.has_reported || old.time >= to - LONG_BACKLOG { STEP_ENTRIES } else { FIRST_STEP_ENTRIES };
+        let unmoved = patience.may_wait().then(|| (self.evaluator.clone(), self.staged_through));
         let mut step = self.evaluator.advance(log, to.min(limit), most, STEP_READINGS)?;
         // Only a long backlog may keep a depot stale, so the step that would leave a short one takes that too. But not after
         // a link has dropped in the middle of such a step: it ends at the present, so it would begin anew every time.
@@ -408,6 +411,10 @@ impl Session {
             let newest = old.newest.max(step.newest.unwrap_or(-1)).max(self.evaluator.time() + LONG_BACKLOG);
             self.extend(&mut step, log, newest.min(to).min(limit), LAST_STEP_ENTRIES)?;
             was_ahead = true;
+        }
+        if let Some((gap, unmoved)) = patience.awaits(&layout, &step).zip(unmoved) {
+            (self.evaluator, self.staged_through) = unmoved;
+            return Ok(Err(gap));
         }
         for (key, span) in step.entries {
             merge_into(&mut entries, key, measures[key.id as usize].rule, span);
@@ -443,7 +450,8 @@ impl Session {
         self.cursor.archival = archiver.archival(old, self.cursor);
 
         let last = self.evaluator.last_extremes(old.fleet, fleet);
-        let excursions = self.events(log, (old, facts), look_back, [events, step.excursions, last].concat())?;
+        let own = [events, step.excursions, last].concat();
+        let excursions = self.events(log, (old, facts), look_back, own, patience.starts)?;
         let layout = &self.numbering.layout;
 
         let beat = self.tuning.beat;
@@ -486,6 +494,6 @@ impl Session {
         if !report.behind {
             self.await_beat(mono);
         }
-        Ok(report)
+        Ok(Ok(report))
     }
 }

@@ -90,6 +90,12 @@ pub enum Record {
     Proof(Box<Proof>),
     /// It is logged before the request's readings, so that no copy has any of them without it. No value depends on it.
     Request(Box<crate::KeyedRequest>),
+    /// The readings of its batch were posted as history. No value depends on it, or on the next two.
+    History,
+    /// The readings of its batch were acknowledged earlier, here or at another depot.
+    HeldUp,
+    /// The rules are to restate a sensor's runs between these times, ends included.
+    Recheck { sensor: SensorNo, from: Time, to: Time },
 }
 
 /// Why a reading is pending.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Now;
 use tiertrack_protocol::notes::{Acknowledgement, DepotNote, GivenNote, Sight};
 use tiertrack_protocol::time::Duration;
-use tiertrack_query::{Floor, Follower, Log, Millis, News, Restatement, RuleId, Time, Tip, is_gone};
+use tiertrack_query::{Floor, Follower, Log, Millis, News, RuleId, Stage, Time, Tip, is_gone};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::comparing::Comparing;
@@ -212,8 +212,8 @@ impl LocalExcursions {
         let digest = readings_digest(&tip);
         let has_more = time < to || follower.has_newcomers();
         for news in News::of(events) {
-            let (News::Event(event) | News::Restatement(Restatement { heading: event, .. })) = news;
-            if depot.numbering.is_belated(&depot.log.tip().facts, &event) {
+            let event = *news.first();
+            if depot.numbering.is_belated(&depot.log, &depot.log.tip().facts, &event) || event.stage == Stage::History {
                 self.comparing.await_event(depot.numbering.relabels.stay(&event.sensor)[0], event.at);
             }
             let is_of_new_rule = !progress.rules.contains(&event.rule);

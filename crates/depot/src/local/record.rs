@@ -71,7 +71,7 @@ impl LocalExcursion {
 
     /// The log time that the roots must cover before they can page for it as it is now.
     pub(super) fn pages_from(&self) -> Option<Time> {
-        (!self.is_explained && self.extent.withdrawn.is_none())
+        (!self.is_explained && self.extent.withdrawn.is_none() && !self.extent.is_imported)
             .then(|| self.renewed_at.max(self.extent.explained_until).max(Some(self.listed_at)))?
     }
 
@@ -230,7 +230,9 @@ impl Record {
                 // The roots hear of that only if it is in the report that ends the run.
                 return has_changed && depot.ends_of(rule, sensor).into_iter().flatten().any(|end| end < at);
             }
-            Stage::UploadedTo(_) | Stage::Restated { .. } | Stage::Run { .. } => return false,
+            Stage::UploadedTo(_) | Stage::Restated { .. } | Stage::Run { .. } | Stage::History | Stage::Belated => {
+                return false;
+            }
             _ if depot.is_past_its_end(&event) => return false,
             Stage::Confirmed(start) => (start, RunEnd::Open),
             Stage::Found { start, end } => (start, end),

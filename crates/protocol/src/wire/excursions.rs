@@ -5,6 +5,8 @@ use tiertrack_query::{ExcursionEvent, Extremes, RunEnd, RunProof, Stage, Time};
 use super::coder::{Coder, Field};
 use super::mixer::context;
 
+const HISTORY: u8 = 20;
+const BELATED: u8 = 21;
 const PROOFS: [RunProof; 4] = [RunProof::Sure, RunProof::Thin, RunProof::IfListed, RunProof::IfLonger];
 
 /// Each happened a little before the cursor's `time`. Under one rule, runs are confirmed after much the same time, and at
@@ -37,6 +39,8 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
 
         let (mut kind, mut when): (u8, _) = match *stage {
             Stage::Continuing => (0, *at),
+            Stage::History => (HISTORY, *at),
+            Stage::Belated => (BELATED, *at),
             Stage::Confirmed(start) => (1, start),
             Stage::Ended(end) => (2, end),
             Stage::Cut(end) => (3, end),
@@ -50,7 +54,7 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
         };
         coder.int(Field::Excursion, &[on(4), context!(on(4), *rule)], 0, &mut kind);
         let of_kind = |part: u8| [context!(on(part), kind), context!(on(part), kind, *rule)];
-        if kind != 0 {
+        if !matches!(kind, 0 | HISTORY | BELATED) {
             coder.int(Field::Excursion, &of_kind(5), if is_history { last_when } else { *at }.into(), &mut when);
             last_when = when;
         }
@@ -77,6 +81,8 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
         let ends = [RunEnd::Open, RunEnd::At(end), RunEnd::Cut(end), RunEnd::After(end)];
         *stage = match kind {
             0 => Stage::Continuing,
+            HISTORY => Stage::History,
+            BELATED => Stage::Belated,
             1 => Stage::Confirmed(when),
             3 => Stage::Cut(when),
             4..8 => Stage::Found { start: when, end: ends[usize::from(kind - 4)] },

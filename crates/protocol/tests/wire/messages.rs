@@ -124,6 +124,8 @@ fn silences() -> BoxedStrategy<Vec<(u16, Option<Silence>)>> {
 fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
     let stage = prop_oneof![
         Just(Stage::Continuing),
+        Just(Stage::History),
+        Just(Stage::Belated),
         any::<u32>().prop_map(|time| Stage::UploadedTo(time.into())),
         any::<[u32; 3]>().prop_map(|it| it.map(i64::from)).prop_map(|[from, to, until]| Stage::ExplainedAtMost {
             from,

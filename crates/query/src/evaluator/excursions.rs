@@ -39,7 +39,7 @@ pub use self::trial::{FoundRun, RuleTrial, RunFinder, SilentRun};
 use super::chains::STRETCH;
 use super::past_gap;
 use super::series::{LateNews, Numbered, Series, replay_stays};
-use crate::{Floor, Log, Logged, Millis, Monitor, Relabels, Replayed, RuleId, SensorNo, Time};
+use crate::{Floor, Log, Logged, Millis, Monitor, Record, Relabels, Replayed, RuleId, SensorNo, Time};
 
 /// How often the root hears that an open excursion has got worse. Ten thousand that all do cost about 2 kB a second.
 pub const CHECKPOINT: Millis = 30_000;
@@ -97,6 +97,10 @@ pub enum Stage {
     Restated { from: Time, to: Time, is_split: bool },
     /// Its extremes are those of all its readings in the stretch that is restated.
     Run { start: Time, end: RunEnd, proof: Proof },
+    /// The events of its rule, sensor and log time come from readings that were posted as history.
+    History,
+    /// They are past the end of their rule in the log, and come from readings that a move had held up.
+    Belated,
 }
 
 impl Stage {
@@ -205,6 +209,31 @@ pub struct ExcursionFinder {
 pub struct Events {
     list: Vec<ExcursionEvent>,
     continuing: BTreeMap<(RuleId, SensorNo), usize>,
+    /// The sensors and log times of readings that were posted as history.
+    history: BTreeSet<(SensorNo, Time)>,
+}
+
+/// Adds an event of this `mark` for each rule, sensor and log time at which an event `has_it`.
+pub fn marked(
+    mut events: Vec<ExcursionEvent>,
+    mark: Stage,
+    has_it: impl Fn(&ExcursionEvent) -> bool,
+) -> Vec<ExcursionEvent> {
+    let places = BTreeSet::from_iter(events.iter().filter(|it| has_it(it)).map(|it| (it.at, it.rule, it.sensor)));
+    events.extend(places.into_iter().map(|(at, rule, sensor)| ExcursionEvent {
+        rule,
+        sensor,
+        at,
+        stage: mark,
+        extremes: None,
+    }));
+    events
+}
+
+/// Tells which of these events are [`marked`] so.
+pub fn has_mark(events: &[ExcursionEvent], mark: Stage) -> impl Fn(&ExcursionEvent) -> bool + use<> {
+    let places = BTreeSet::from_iter(events.iter().filter(|it| it.stage == mark).map(|it| (it.at, it.rule, it.sensor)));
+    move |event| places.contains(&(event.at, event.rule, event.sensor))
 }
 
 impl Events {
@@ -221,7 +250,16 @@ impl Events {
     }
 
     pub fn into_list(self) -> Vec<ExcursionEvent> {
-        self.list
+        marked(self.list, Stage::History, |event| self.history.contains(&(event.sensor, event.at)))
+    }
+
+    pub(super) fn note_history(&mut self, logged_at: Time, batch: &[Replayed], records: &[Record]) {
+        if records.contains(&Record::History) {
+            let late = records
+                .iter()
+                .filter_map(|it| if let Record::Late { reading, .. } = it { Some(reading) } else { None });
+            self.history.extend(batch.iter().map(|it| &it.reading).chain(late).map(|it| (it.sensor, logged_at)));
+        }
     }
 
     /// Stops a checkpoint's event from being replaced.
@@ -308,6 +346,7 @@ impl ExcursionFinder {
                 }
                 (read, last) = (read + batch.len() as u64 + news.take(&relabels, records), logged_at);
                 self.reach(logged_at - 1, events);
+                events.note_history(logged_at, batch, records);
                 batch
                     .iter()
                     .filter(|it| !news.holds_back(&relabels, it))

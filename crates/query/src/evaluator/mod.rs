@@ -19,6 +19,7 @@ mod series;
 mod trimming;
 mod windows;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -28,7 +29,7 @@ use self::chains::last_late;
 pub use self::excursions::{
     CHECKPOINT, Candidate, Events, ExcursionEvent, ExcursionFinder, Extent, Extremes, Follower, FoundRun, News, Placed,
     Preview, Proof as RunProof, Restatement, RuleTrial, RunEnd, RunFinder, SilentRun, Stage, Standing, Withdrawal,
-    as_repeatable, explain, lasted_to, restated_afresh,
+    as_repeatable, explain, has_mark, lasted_to, marked, restated_afresh,
 };
 pub use self::fill::{FillPass, Portion};
 use self::latest::{Latest, admitted};
@@ -71,6 +72,8 @@ pub struct Step {
     /// time is at or past its end.
     pub entries: Spans<MeasureNo>,
     pub excursions: Vec<ExcursionEvent>,
+    /// The log time at the end of each gap that a run was followed into. The events may be others once that is filled.
+    pub gaps: BTreeSet<Time>,
 }
 
 impl Evaluator {
@@ -235,6 +238,7 @@ impl Evaluator {
                     }
                     let counted = batch.readings.len() as u64 + news.take(&plan.relabels, records);
                     finder.reach(logged_at - 1, &mut events);
+                    events.note_history(logged_at, batch.readings, records);
                     for (replayed @ &Replayed { reading, .. }, previous) in batch.iter() {
                         step.newest = step.newest.max(Some(reading.time));
                         latest.add(plan, reading.sensor, *Numbered::new(reading, logged_at), previous);
@@ -256,9 +260,12 @@ impl Evaluator {
             )?;
             for (sensor, changed) in &news.0 {
                 let series = Series::new(log, plan.relabels.stay(sensor), *time);
-                latest.take_late(plan, (*sensor, &series), changed)?;
+                if !changed.readings.is_empty() {
+                    latest.take_late(plan, (*sensor, &series), changed)?;
+                }
                 finder.take_late((*sensor, &series), changed, &mut events)?;
                 read += series.searches.get();
+                step.gaps.extend(series.gaps.take());
             }
             *time = reached;
         }

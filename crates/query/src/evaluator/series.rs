@@ -1,13 +1,13 @@
 //! One stay's readings in the order of their own times, whenever they came and under whichever labels.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::{ControlFlow, Deref};
+use std::ops::{ControlFlow, Deref, Range};
 
 use super::latest::admitted;
 use crate::{
-    Floor, Log, Logged, Predicate, Reading, Record, RecordVisitor, Relabels, Replayed, Sample, SensorNo, Time,
+    Floor, Log, Logged, Predicate, Reading, Record, RecordVisitor, Relabels, Replayed, Sample, SensorNo, Time, gap_in,
 };
 
 /// A reading, and the number that it was logged under.
@@ -41,23 +41,28 @@ pub(super) struct Series<'a> {
     stay: &'a [SensorNo],
     pub(super) logged_by: Time,
     pub(super) searches: Cell<u64>,
+    /// The log time at the end of each gap that has stopped one.
+    pub(super) gaps: RefCell<BTreeSet<Time>>,
 }
 
 impl<'a> Series<'a> {
     pub fn new(log: &'a dyn Log, stay: &'a [SensorNo], logged_by: Time) -> Series<'a> {
-        Series { log, stay, logged_by, searches: Cell::new(0) }
+        Series { log, stay, logged_by, searches: Cell::new(0), gaps: RefCell::default() }
     }
 
     /// The newest that is older than `time`.
     pub fn before(&self, time: Time) -> io::Result<Option<Numbered>> {
-        self.searches.update(|count| count + 1);
-        self.log.reading_before(self.stay, time, self.logged_by)
+        self.note(self.log.reading_before(self.stay, time, self.logged_by))
     }
 
     /// The oldest that is newer than `time`.
     pub fn after(&self, time: Time) -> io::Result<Option<Numbered>> {
+        self.note(self.log.reading_after(self.stay, time, self.logged_by))
+    }
+
+    fn note(&self, found: io::Result<Option<Numbered>>) -> io::Result<Option<Numbered>> {
         self.searches.update(|count| count + 1);
-        self.log.reading_after(self.stay, time, self.logged_by)
+        found.inspect_err(|error| self.gaps.borrow_mut().extend(gap_in(error, self.log).map(|gap| gap.to)))
     }
 }
 
@@ -73,6 +78,8 @@ pub(super) struct Changed {
     pub former: BTreeMap<Time, Option<Sample>>,
     /// The time of the newest that the finder of excursions has been given, if newer ones were [held back](LateNews::holds_back).
     pub held_after: Option<Time>,
+    /// The times that are to be restated, whether or not they have changed.
+    pub rechecks: Vec<Range<Time>>,
 }
 
 impl LateNews {
@@ -80,6 +87,9 @@ impl LateNews {
     pub fn take(&mut self, relabels: &Relabels, records: &[Record]) -> u64 {
         let mut count = 0;
         for record in records {
+            if let &Record::Recheck { sensor, from, to } = record {
+                self.0.entry(relabels.stay(&sensor)[0]).or_default().rechecks.push(from..to.saturating_add(1));
+            }
             let &Record::Late { reading, before, after } = record else { continue };
             let changed = self.0.entry(relabels.stay(&reading.sensor)[0]).or_default();
             if changed.readings.insert(after.time, (after, Some(reading.into()))).is_none() && after != reading {

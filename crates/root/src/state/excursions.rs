@@ -14,6 +14,7 @@ mod depot_notes;
 mod edited_rules;
 mod events;
 mod explanations;
+mod imports;
 #[cfg(test)]
 mod look_back_tests;
 mod maintenance;
@@ -35,7 +36,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
     DepotId, ExcursionEvent, Extremes, Limit, MAX_ENDED_RULES, Millis, News, Problems, Relabels, RuleId, RuleTerms,
-    SensorNo, Shared, Time, Withdrawal,
+    SensorNo, Shared, Stage, Time, Withdrawal, has_mark,
 };
 
 use self::merging::BySensor;
@@ -124,6 +125,9 @@ pub struct Excursion {
     withdrawn: Option<Withdrawal>,
     /// Its page waits until then, since it is an excursion only by one long step between readings.
     thin_until: Option<Time>,
+    /// See [`imports`].
+    #[serde(default)]
+    pub is_imported: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -137,7 +141,7 @@ struct Page {
 
 impl Page {
     fn count(&mut self, excursion: &Excursion, by: isize) {
-        if !excursion.is_acknowledged() && !excursion.is_withdrawn() {
+        if !excursion.is_acknowledged() && !excursion.is_withdrawn() && !excursion.is_imported {
             self.unacknowledged = self.unacknowledged.strict_add_signed(by);
             self.explained = self.explained.strict_add_signed(by * isize::from(excursion.is_explained));
         }
@@ -194,6 +198,9 @@ pub struct ExcursionRecord {
     /// The `for` of each of those, unless it had left the catalog before release 0.6.0.
     #[serde(default)]
     lengths: Shared<BTreeMap<RuleId, Millis>>,
+    /// Those that only readings which were posted as history have listed or changed.
+    #[serde(default)]
+    history: Shared<BTreeSet<ExcursionId>>,
     /// What each retired depot had open when it was let go.
     #[serde(default)]
     suspended: Shared<BTreeMap<DepotId, Suspended>>,
@@ -307,6 +314,7 @@ impl ExcursionRecord {
         for id in Vec::from_iter(oldest.filter(|(_, it)| it.end.is_some()).map(|(&id, _)| id)) {
             let place = self.place_of(id);
             self.widened.remove(&place);
+            self.history.remove(&id);
             self.by_sensor.get_mut().into_iter().for_each(|index| index.remove(id));
             self.page(id).remove(id);
             self.outbox.forget(id);
@@ -345,7 +353,8 @@ impl State {
         let looked_back = self.cursor(depot).looked_back();
         let is_final =
             |it: &ExcursionEvent| self.catalog.rules.get(it.rule).is_some_and(|it| it.terms.born <= looked_back);
-        let (mut first, previewed): (Vec<_>, Vec<_>) = events.iter().copied().partition(is_final);
+        let (is_history, (belated, timely)) = (has_mark(events, Stage::History), self.part_belated(report, events));
+        let (mut first, previewed): (Vec<_>, Vec<_>) = timely.into_iter().partition(is_final);
         // What a rule found while in force goes before all that its replacement finds, as it does if the depot is current.
         let was_in_force =
             |it: &ExcursionEvent| self.catalog.rules.get(it.rule).is_some_and(|rule| Some(it.at) <= rule.ended_at);
@@ -353,17 +362,18 @@ impl State {
             first.sort_by_key(|it| if was_in_force(it) { it.rule } else { RuleId::MAX });
         }
         for news in News::of(first.into_iter().chain(previewed)) {
-            match news {
-                News::Event(event) => self.take_event(report, event, &mut ended_repeats),
-                News::Restatement(told) => self.take_restatement(report, told, &mut ended_repeats),
-            }
+            let is_history = is_history(news.first());
+            self.watch_imports(report, news, is_history, |state, news| match news {
+                News::Event(event) => state.take_event(report, event, &mut ended_repeats),
+                News::Restatement(told) => state.take_restatement(report, told, &mut ended_repeats),
+            });
         }
         self.cut_as_of_report(report, events);
         if !ended_repeats.is_empty() || !self.excursions.repeats.is_empty() {
             self.review_repeats((depot, &relabels), ended_repeats);
             self.cut_as_of_report(report, events);
         }
-        self.take_belated(report, events);
+        self.take_belated(report, belated);
         self.suspend_again(depot, resumed);
         events.iter().for_each(|event| self.note_number(report, event));
         self.note_retirements_shown(depot, before);

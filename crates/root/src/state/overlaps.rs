@@ -44,7 +44,7 @@ impl Repeat {
     pub fn extent(self, ending: Option<(Time, bool)>) -> Extent {
         let Repeat { start, extremes, widened_to, explained_until, has_only_bounds } = self;
         let (start, end, is_cut) = (widened_to.unwrap_or(start), ending.map(|it| it.0), ending.is_some_and(|it| it.1));
-        Extent { start, end, is_cut, extremes, explained_until, has_only_bounds, withdrawn: None }
+        Extent { start, end, is_cut, extremes, explained_until, has_only_bounds, ..Extent::default() }
     }
 
     pub fn explain(&mut self, news: Stage) {

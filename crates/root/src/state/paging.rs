@@ -94,6 +94,9 @@ impl Outbox {
 
 impl ExcursionRecord {
     pub(super) fn raise_alert(&mut self, catalog: &Catalog, id: ExcursionId) {
+        if self.get(id).is_some_and(|it| it.is_imported) {
+            return;
+        }
         let labels =
             catalog.labels(id.depot, id.sensor).map(|(name, text)| (name.to_owned(), text.to_owned())).collect();
         let severity = self.rule_that_pages(id).severity.clone();

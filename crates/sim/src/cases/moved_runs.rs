@@ -213,8 +213,7 @@ fn listings_of_a_loggers_run(has_moved: bool) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "it is listed twice")]
-fn known_issue_a_once_moved_loggers_run_is_listed_twice_if_its_rule_is_edited_between_uploads() {
+fn a_once_moved_loggers_run_is_listed_once_though_its_rule_is_edited_between_uploads() {
     assert_eq!(listings_of_a_loggers_run(false), 1);
     assert_eq!(listings_of_a_loggers_run(true), 1, "it is listed twice");
 }

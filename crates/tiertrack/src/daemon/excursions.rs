@@ -73,6 +73,9 @@ pub(crate) struct ListedExcursion {
     /// The id of the excursion that it has proved to be a part of, if it is withdrawn for that reason.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub joined_to: Option<String>,
+    /// It was posted as history, and ended before its sensor was in the fleet. So it pages nobody, and waits for no note.
+    #[serde(default)]
+    pub imported: bool,
     /// Values that it has had. They are its extremes once it has ended uncut, and at most 30 s behind before.
     /// They are null for a token that is limited to some sensors, if they may be another's.
     pub min: Option<f64>,
@@ -131,6 +134,7 @@ impl ListedExcursion {
             cut: extent.is_cut,
             withdrawn: extent.withdrawn.is_some(),
             joined_to: None,
+            imported: extent.is_imported,
             min_max_exact: !extent.has_only_bounds,
             min: Some(units(extent.extremes.min)),
             max: Some(units(extent.extremes.max)),
@@ -205,7 +209,7 @@ pub(super) struct Subject<'a> {
 
 impl Subject<'_> {
     fn is_waiting(self) -> bool {
-        !self.is_acknowledged && !self.is_explained && self.extent.withdrawn.is_none()
+        !self.is_acknowledged && !self.is_explained && self.extent.withdrawn.is_none() && !self.extent.is_imported
     }
 }
 
@@ -233,6 +237,7 @@ impl Filter {
             && self.open.is_none_or(|open| open == it.extent.end.is_none())
             && self.acknowledged.is_none_or(|wanted| wanted == it.is_acknowledged)
             && self.explained.is_none_or(|wanted| wanted == it.is_explained)
+            && !(it.extent.is_imported && self.wants_only_waiting())
             && withdrawn.is_none_or(|wanted| wanted == it.extent.withdrawn.is_some())
             && is_named(&self.depot, it.depot)
             && is_named(&self.sensor, it.sensor)
@@ -255,7 +260,7 @@ impl Filter {
     }
 }
 
-/// One that is explained or withdrawn needs no acknowledgement.
+/// One that is explained, withdrawn or imported needs no acknowledgement.
 #[derive(Default, Serialize, ToSchema)]
 pub(super) struct ExcursionCounts {
     open: usize,
@@ -309,4 +314,22 @@ impl NoteForMany {
         }
         Acknowledgement::check_words(&self.note).map_err(ApiError::bad_request)
     }
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub(crate) struct RecheckRequest {
+    pub sensor: String,
+    /// Of its readings' own times, ends included.
+    pub from: i64,
+    pub to: i64,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub(crate) struct RecheckReply {
+    /// The list is right once the depot is covered to this log time.
+    pub through: i64,
+    /// A request takes a day of readings at most. If there is more, the `from` of the next.
+    pub next: Option<i64>,
+    /// Readings up to this time were passed over, since nobody in reach has their log.
+    pub lacks_to: Option<i64>,
 }

@@ -210,7 +210,7 @@ fn an_acknowledgement_needs_its_role_and_outlasts_a_failover_and_a_restore() {
     let csv = succeeded(network.cli("r1", &["excursions", "export"]));
     let row = csv.lines().nth(1).unwrap();
     assert!(row.starts_with(&format!("{id},warm,t1,d1,")) && row.contains(",\"repaired, and restocked\","), "{csv}");
-    assert!(row.ends_with(" ann: moved the stock, \"\"all\"\" of it\",critical,false,false,,true"), "{csv}");
+    assert!(row.ends_with(" ann: moved the stock, \"\"all\"\" of it\",critical,false,false,,true,false"), "{csv}");
 }
 
 #[test]

@@ -19,6 +19,9 @@ pub struct Extent {
     #[serde(default)]
     pub has_only_bounds: bool,
     pub withdrawn: Option<Withdrawal>,
+    /// The roots have found it to be only history, from before its sensor was in the fleet.
+    #[serde(default)]
+    pub is_imported: bool,
 }
 
 /// Late readings have shown that an excursion is no run of its own.

@@ -95,7 +95,9 @@ impl Follower {
             let read = finder.advance(log, *floor, to, most, &mut events)?;
             let (explained, rules) =
                 (explain(log, (layout, &finder.relabels), (after, finder.time), &events.list)?, finder.rules());
-            all.extend(events.list.into_iter().chain(explained.into_iter().filter(|it| rules.contains(&it.rule))));
+            all.extend(
+                events.into_list().into_iter().chain(explained.into_iter().filter(|it| rules.contains(&it.rule))),
+            );
             io::Result::Ok(read)
         };
         let mut read = step(finder, to)?;

@@ -36,11 +36,15 @@ impl Track {
     ) -> io::Result<()> {
         let now = series.logged_by;
         self.wait_until(monitor, now - 1, events);
-        if self.take_into_run(monitor, changed, now, events) {
+        if changed.rechecks.is_empty() && self.take_into_run(monitor, changed, now, events) {
             return Ok(());
         }
         let restated = match monitor.terms.since < Some(now) {
-            true => Reader::new(self, monitor, series, changed).changes()?,
+            true => {
+                let reader = Reader::new(self, monitor, series, changed);
+                let rechecked = changed.rechecks.iter().map(|range| reader.ranges(std::slice::from_ref(range), true));
+                [reader.changes()].into_iter().chain(rechecked).collect::<io::Result<Vec<_>>>()?.concat()
+            }
             false => Vec::new(),
         };
         if !restated.is_empty() && self.run.is_some() && self.may_be_open(monitor, now) {
@@ -52,6 +56,8 @@ impl Track {
             Stage::Run { end: RunEnd::Open, proof, .. } => Some(proof),
             _ => None,
         });
+        // The list may have had the run in progress as a part of an earlier one, which has now ended.
+        let may_be_unlisted = !restated.is_empty() && (self.is_in_doubt || !changed.rechecks.is_empty());
         events.list.extend(restated);
         let since = self.run().map(|run| run.first.time);
         let is_long =
@@ -61,6 +67,7 @@ impl Track {
         if changed.held_after.is_some()
             || is_mixed
             || open.is_some()
+            || may_be_unlisted
             || changed.may_move(since, is_long, &monitor.predicate)
         {
             self.find_again(monitor, series)?;
@@ -128,7 +135,7 @@ impl Track {
     }
 }
 
-/// No value depends on a run, so one that reaches into a gap of the log is followed only that far.
+/// No value depends on a run, so one that reaches into a gap is followed that far. The [step](crate::Step) names the gap, for its depot to fetch.
 pub(super) fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     outcome.map(Some).or_else(|error| if is_gone(&error) { Ok(None) } else { Err(error) })
 }

@@ -79,6 +79,12 @@ pub enum News {
 }
 
 impl News {
+    pub fn first(&self) -> &ExcursionEvent {
+        match self {
+            News::Event(event) | News::Restatement(Restatement { heading: event, .. }) => event,
+        }
+    }
+
     pub fn of(events: impl IntoIterator<Item = ExcursionEvent>) -> Vec<News> {
         let mut all = Vec::new();
         for event @ ExcursionEvent { rule, sensor, at, stage, extremes } in events {
@@ -141,6 +147,7 @@ impl Restatement {
                 // A change of fleet has cut it already, and sooner than the next reading does.
                 extent.end = extent.end.min(cut.end).max(Some(extent.start));
             }
+            extent.is_imported = own.is_some_and(|it| it.extent.is_imported);
             let id = own.map_or((self.heading.rule, extent.start), |it| (it.rule, it.anchor));
             for at in held[0]..held[1] {
                 is_held[at] = true;

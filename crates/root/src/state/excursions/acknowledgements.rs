@@ -39,7 +39,7 @@ impl Excursion {
 
     /// Whether it needs someone to acknowledge it.
     pub fn is_waiting(&self) -> bool {
-        !self.is_acknowledged() && !self.is_explained && !self.is_withdrawn()
+        !self.is_acknowledged() && !self.is_explained && !self.is_withdrawn() && !self.is_imported
     }
 
     pub fn notes(&self) -> impl Iterator<Item = &Acknowledgement> {

@@ -7,7 +7,7 @@ use tiertrack_protocol::Tuning;
 use tiertrack_protocol::notes::GivenNote;
 use tiertrack_query::{
     Batch, Catalog, Evaluator, Extent, Fleet, FleetDepot, FleetHub, FleetSensor, Floor, Log, MemoryLog, Reading,
-    Record, RuleText,
+    Record, RuleText, RunEnd,
 };
 
 use super::*;
@@ -58,6 +58,10 @@ impl Network {
 
     /// Logs a batch of seconds and whole degrees as intake would, and reports it. A depot that `forgets` has only its log.
     fn send(&mut self, batch: &[(Time, i64)], forgets: bool) {
+        self.send_with(None, batch, forgets);
+    }
+
+    fn send_with(&mut self, record: Option<Record>, batch: &[(Time, i64)], forgets: bool) {
         let layout = Arc::new(self.state.catalog.compiler().layout(0));
         let evaluator = match forgets {
             true => Evaluator::at(&self.log, layout.clone(), Floor::NONE, self.now),
@@ -75,6 +79,7 @@ impl Network {
             }
             self.readings.insert(reading.time, reading);
         }
+        logged.others.extend(record);
         self.log.append_batch(logged).unwrap();
         let events = self.evaluator.advance(&self.log, self.now, usize::MAX, u64::MAX).unwrap().excursions;
         let (before, cursor) = (self.state.cursor(0), &mut self.state.depots[0].reported.cursor);
@@ -350,4 +355,61 @@ fn a_run_that_has_the_first_reading_of_one_that_was_withdrawn_brings_that_back()
     assert!(network.at(87).1.is_withdrawn());
     network.send(&[(20, 9)], false);
     assert_eq!((network.listed()[0], network.at(87).1.is_waiting()), ((87, None, false), true));
+}
+
+#[test]
+fn history_from_before_a_sensor_was_in_the_fleet_pages_nobody_until_another_reading_changes_it() {
+    let mut network = Network::new("value > 8", 30, "");
+    let degrees = |at: Time| if at.rem_euclid(200) < 100 { 9 } else { 4 };
+    network.send(&[(300, 4)], false);
+    for from in [50, -150, -350] {
+        network.send_with(
+            Some(Record::History),
+            &Vec::from_iter((from..from + 200).step_by(2).map(|at| (at, degrees(at)))),
+            true,
+        );
+    }
+    let imported = |network: &Network| {
+        let all = network.state.excursions.newest_first(None, false);
+        Vec::from_iter(all.filter(|it| it.1.is_imported).map(|(id, it)| (it.start(id) - T) / 1000))
+    };
+    assert_eq!((imported(&network), network.paging(300)), (vec![-200, -350], vec![50, 200]));
+    network.send_with(Some(Record::Recheck { sensor: 0, from: T - 400_000, to: T + 400_000 }), &[], false);
+    assert_eq!((imported(&network), network.state.excursions.unacknowledged()), (vec![-200, -350], 2));
+    network.send(&[(-199, 25)], false);
+    assert_eq!((imported(&network), network.paging(300)), (vec![-350], vec![-150, 50, 200]));
+}
+
+#[test]
+fn a_recheck_finds_the_runs_that_release_0_5_had_listed_as_one() {
+    for (to, live) in [(200, 4), (200, 9), (900, 4), (900, 9)] {
+        let mut network = Network::new("value > 8", 30, "");
+        let degrees = |at| {
+            if (60..110).contains(&at) {
+                9
+            } else if (150..190).contains(&at) {
+                25
+            } else if at < 500 {
+                4
+            } else {
+                live
+            }
+        };
+        network.send(&batch(0..600, degrees), false);
+        *network.state.excursions = ExcursionRecord::default();
+        let (end, extremes) =
+            (if live == 9 { RunEnd::Open } else { RunEnd::At(T + 599_000) }, Some(Extremes::of(9000)));
+        let found = ExcursionEvent {
+            at: network.now,
+            stage: Stage::Found { start: T + 60_000, end },
+            extremes,
+            ..Default::default()
+        };
+        network.state.take_excursions(0, Cursor::default(), &[found]);
+        network.note(60);
+        network.send_with(Some(Record::Recheck { sensor: 0, from: T, to: T + 1000 * to }), &[], false);
+        let (mut listed, paging) = (network.listed(), network.paging(0));
+        assert_eq!(listed.split_off(usize::from(live == 9)), [(150, Some(190), false), (60, Some(110), false)]);
+        assert_eq!((paging[0], paging.len(), listed.len()), (150, 1 + listed.len(), usize::from(live == 9)));
+    }
 }

@@ -4,7 +4,9 @@
 //! listed if its own times confirm it before the rule ended, unless some version of the rule has it already. It is never open: one
 //! whose end is not known is cut where the rule ended.
 
-use tiertrack_query::{DepotId, ExcursionEvent, Extent, Extremes, RunEnd, RunProof, Stage, Time, as_repeatable};
+use tiertrack_query::{
+    DepotId, ExcursionEvent, Extent, Extremes, RunEnd, RunProof, Stage, Time, as_repeatable, has_mark,
+};
 
 use super::merging::Run;
 use super::{ExcursionId, Report};
@@ -18,24 +20,34 @@ impl State {
         stays.any(|stay| cursor.pending > 0 || stay.left.as_ref().is_some_and(|left| left.version > cursor.released))
     }
 
-    /// Call once the rules that are in force have had their events.
-    pub(super) fn take_belated(&mut self, report: Report, events: &[ExcursionEvent]) {
-        let entry = &self.catalog.depots[report.depot as usize];
-        let first = |event: &ExcursionEvent| report.relabels.stay(&event.sensor)[0];
-        let is_belated = |event: &ExcursionEvent| {
-            self.catalog.rules.get(event.rule).is_some_and(|rule| {
-                report.before.is_past_end_of(rule.terms)
-                    && rule.terms.ended_after_arrival(first(event), &entry.stays, &entry.sensors)
-            })
+    /// Those of a report's events that are belated, and the others. The marks are in neither.
+    pub(super) fn part_belated(
+        &self,
+        report: Report,
+        events: &[ExcursionEvent],
+    ) -> (Vec<ExcursionEvent>, Vec<ExcursionEvent>) {
+        let is_marked = has_mark(events, Stage::Belated);
+        // The depots of release 0.5.0 marked none.
+        let was_so = |event: &ExcursionEvent| {
+            let terms = self.catalog.rules.get(event.rule).map(|it| it.terms);
+            self.is_as_release_0_5()
+                && !self.is_as_release_0_4
+                && terms.is_some_and(|it| report.before.is_past_end_of(it))
         };
+        let events = events.iter().copied().filter(|it| !matches!(it.stage, Stage::Belated | Stage::History));
+        events.partition(|event| is_marked(event) || was_so(event))
+    }
+
+    /// Call once the rules that are in force have had their events.
+    pub(super) fn take_belated(&mut self, report: Report, belated: Vec<ExcursionEvent>) {
+        let first = |event: &ExcursionEvent| report.relabels.stay(&event.sensor)[0];
         let as_found = |event: ExcursionEvent| match event.stage {
             Stage::Run { start, end, proof: RunProof::Sure | RunProof::Thin } => {
                 ExcursionEvent { stage: Stage::Found { start, end }, ..event }
             }
             _ => event,
         };
-        let belated = events.iter().copied().filter(|it| !self.is_as_release_0_4 && is_belated(it)).map(as_found);
-        for event in as_repeatable(belated.collect(), |event| (event.rule, first(event))) {
+        for event in as_repeatable(belated.into_iter().map(as_found).collect(), |event| (event.rule, first(event))) {
             self.take_belated_event(report, event);
         }
     }

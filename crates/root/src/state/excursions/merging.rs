@@ -46,8 +46,17 @@ impl Excursion {
     }
 
     pub fn extent(&self, id: ExcursionId) -> Extent {
-        let Excursion { end, is_cut, extremes, explained_until, has_only_bounds, withdrawn, .. } = *self;
-        Extent { start: self.start(id), end, is_cut, extremes, explained_until, has_only_bounds, withdrawn }
+        let Excursion { end, is_cut, extremes, explained_until, has_only_bounds, withdrawn, is_imported, .. } = *self;
+        Extent {
+            start: self.start(id),
+            end,
+            is_cut,
+            extremes,
+            explained_until,
+            has_only_bounds,
+            withdrawn,
+            is_imported,
+        }
     }
 }
 

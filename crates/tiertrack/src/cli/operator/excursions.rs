@@ -2,18 +2,23 @@
 
 use std::collections::HashSet;
 use std::io;
+use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use serde_json::{Value, from_value, json};
 use tiertrack_query::Time;
 
 use super::text::table;
 use super::{Output, escape};
-use crate::client::Client;
+use crate::client::{Client, Error};
+use crate::daemon::excursions::{RecheckReply, RecheckRequest};
 use crate::daemon::root::api::excursions::{ExcursionList, ListedExcursion};
 use crate::sheet::text;
 use crate::utc::{self, rfc3339};
 
-const COLUMNS: [&str; 19] = [
+/// A week of log over a slow link.
+const LONGEST_FETCH: Duration = Duration::from_secs(600);
+const COLUMNS: [&str; 20] = [
     "id",
     "rule",
     "sensor",
@@ -33,6 +38,7 @@ const COLUMNS: [&str; 19] = [
     "withdrawn",
     "joined_to",
     "min_max_exact",
+    "imported",
 ];
 
 #[derive(clap::Args)]
@@ -56,6 +62,16 @@ enum Action {
         /// What was found, and what was done.
         #[arg(long)]
         note: String,
+    },
+    /// Have a depot read a sensor's past again, and correct its excursions. Give the depot's address as --url.
+    Recheck {
+        #[arg(long)]
+        sensor: String,
+        /// 2027-01-04, 2027-01-04T09:30:00Z, or Unix milliseconds.
+        #[arg(long, value_name = "TIME", value_parser = utc::parse)]
+        from: Time,
+        #[arg(long, value_name = "TIME", value_parser = utc::parse)]
+        to: Time,
     },
 }
 
@@ -133,6 +149,35 @@ pub fn run(Args { action, filter, output }: Args) -> anyhow::Result<()> {
             client.post("/api/v1/excursions/acknowledge", &json!({"ids": ids, "note": note}))?;
             output.print(json!({"acknowledged": ids}), |_: Value| format!("Acknowledged {}.\n", ids.join(", ")))
         }
+        Some(Action::Recheck { sensor, from, to }) => {
+            let done = recheck(&client, RecheckRequest { sensor, from, to })?;
+            output.print(json!(done), |RecheckReply { through, lacks_to, .. }| {
+                let lacks = lacks_to.map(|to| format!("Nobody in reach has all of its log up to {}.\n", rfc3339(to)));
+                let done = format!("Rechecked. The list is right once the depot is covered to {}.\n", rfc3339(through));
+                done + &lacks.unwrap_or_default()
+            })
+        }
+    }
+}
+
+/// A depot takes a day at a time, and may first have to fetch that.
+fn recheck(client: &Client, mut request: RecheckRequest) -> anyhow::Result<RecheckReply> {
+    let (mut lacks_to, mut answered_at) = (None, Instant::now());
+    loop {
+        let reply: RecheckReply = match client.post("/api/v1/excursions/recheck", &json!(request)) {
+            Err(Error::Refused { status: 503, .. }) if answered_at.elapsed() < LONGEST_FETCH => {
+                std::thread::sleep(Duration::from_secs(1));
+                continue;
+            }
+            reply => {
+                from_value(reply.context("a recheck needs the sensor's depot as --url, and an administrator's token")?)?
+            }
+        };
+        (lacks_to, answered_at) = (lacks_to.max(reply.lacks_to), Instant::now());
+        match reply.next {
+            Some(next) => request.from = next,
+            None => return Ok(RecheckReply { lacks_to, ..reply }),
+        }
     }
 }
 
@@ -156,6 +201,7 @@ fn describe(ExcursionList { excursions, next, awaited }: ExcursionList) -> Strin
         let end = match &it.joined_to {
             Some(other) => format!("withdrawn: part of {other}"),
             None if it.withdrawn => "withdrawn".into(),
+            None if it.imported => end + " (imported)",
             None => end + if it.explained { " (explained)" } else { "" },
         };
         let worst = if it.min_max_exact { worst } else { format!("at worst {worst}") };
@@ -196,7 +242,7 @@ fn export(client: &Client, filter: &Filter) -> anyhow::Result<()> {
                 answer.each_ref().map(|it| text(it)),
                 earlier,
                 text(&it.severity),
-                (it.explained, it.withdrawn, it.joined_to, it.min_max_exact),
+                (it.explained, it.withdrawn, it.joined_to, it.min_max_exact, it.imported),
             ))?;
         }
         if next.is_none() {

@@ -428,6 +428,14 @@ impl Handle {
         .await
     }
 
+    pub async fn recheck(
+        &self,
+        sensor: String,
+        range: (Time, Time),
+    ) -> Result<Option<tiertrack_depot::Rechecked>, IntakeError> {
+        self.call(move |task| task.depot.recheck(clock::now(), &sensor, range)).await
+    }
+
     pub async fn status(&self) -> Status {
         self.call(|task| task.depot.status(clock::now())).await
     }

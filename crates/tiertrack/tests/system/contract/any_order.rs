@@ -164,6 +164,21 @@ fn late_readings_withdraw_an_excursion_and_bring_it_back_under_its_id() {
 }
 
 #[test]
+fn an_administrator_can_have_a_depot_recheck_days_of_a_sensors_past() {
+    let (network, noon) = start();
+    let readings = [(-3000, 9.0), (-2950, 9.0), (-2900, 4.0), (100, 9.0), (140, 9.0), (150, 4.0)];
+    let through = log(&network, "d1", &readings.map(|(minute, value)| ("t1", noon + minute * MINUTE, value)));
+    let (before, to) = (excursions(&network, through, ""), (noon + 200 * MINUTE).to_string());
+    let recheck = |sensor| {
+        network.cli("d1", &["excursions", "--json", "recheck", "--sensor", sensor, "--from", "0", "--to", &to])
+    };
+    let reply: Value = serde_json::from_slice(&recheck("t1").stdout).unwrap();
+    assert!(reply["through"].as_i64() > Some(through) && reply["next"].is_null(), "{reply}");
+    assert_eq!((before.len(), excursions(&network, reply["through"].as_i64().unwrap(), "")), (2, before));
+    assert!(String::from_utf8_lossy(&recheck("t9").stderr).contains("no sensor named t9"));
+}
+
+#[test]
 fn neighbours_and_runs_go_on_through_a_relabel_and_latest_waits_for_a_newer_reading() {
     let (network, noon) = start();
     log(&network, "d1", &[("t1", noon + 10 * MINUTE, 9.0), ("t1", noon + 40 * MINUTE, 9.0)]);

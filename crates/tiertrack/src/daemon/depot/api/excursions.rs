@@ -7,13 +7,16 @@ use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use tiertrack_depot::NoteError;
+use tiertrack_depot::{NoteError, Rechecked};
+use tiertrack_protocol::Role;
 use tiertrack_protocol::notes::{Acknowledgement, GivenNote};
 
 use super::Api;
 use super::access::Visitor;
 use crate::daemon::depot::listing::{describe_for, place, subject};
-use crate::daemon::excursions::{ExcursionCounts, ExcursionList, Filter, Note, NoteForMany, check_may_note};
+use crate::daemon::excursions::{
+    ExcursionCounts, ExcursionList, Filter, Note, NoteForMany, RecheckReply, RecheckRequest, check_may_note,
+};
 use crate::http::ApiError;
 
 /// A thousand ids and a note come to a tenth of this.
@@ -73,6 +76,24 @@ pub async fn acknowledge_many(
 ) -> Result<StatusCode, ApiError> {
     visitor.as_author()?;
     save(&api, head, read(body).await?).await.map(|_| StatusCode::NO_CONTENT)
+}
+
+/// Read a sensor's past again, and correct its excursions
+///
+/// It needs the role `admin`.
+#[utoipa::path(post, path = "/api/v1/excursions/recheck", operation_id = "recheck_excursions",
+    request_body = RecheckRequest, responses((status = 200, body = RecheckReply)))]
+pub async fn recheck(State(api): State<Api>, visitor: Visitor, body: Body) -> Result<Json<RecheckReply>, ApiError> {
+    if !matches!(visitor.token.role, Role::Admin) {
+        return Err(ApiError::forbidden("only an administrator may have excursions rechecked"));
+    }
+    let RecheckRequest { sensor, from, to } = read(body).await?;
+    if from > to {
+        return Err(ApiError::bad_request("`from` is after `to`"));
+    }
+    let unknown = ApiError::not_found(format!("this depot has no sensor named {sensor:.100}"));
+    let Rechecked { through, next, lacks_to } = api.task.recheck(sensor, (from, to)).await?.ok_or(unknown)?;
+    Ok(Json(RecheckReply { through, next, lacks_to }))
 }
 
 async fn read<T: serde::de::DeserializeOwned>(body: Body) -> Result<T, ApiError> {

@@ -55,6 +55,7 @@ pub fn router(task: Handle, dead_letters: DeadLetters, strangers: Strangers) -> 
         .route("/api/v1/excursions/counts", get(excursions::counts))
         .route("/api/v1/excursions/acknowledge", post(excursions::acknowledge_many))
         .route("/api/v1/excursions/{id}/acknowledge", post(excursions::acknowledge))
+        .route("/api/v1/excursions/recheck", post(excursions::recheck))
         .route("/api/v1/whoami", get(sensors::whoami))
         .route("/api/v1/uplink", get(sensors::uplink))
         .route("/api/v1/sensors", get(sensors::list))
@@ -90,6 +91,7 @@ async fn unusable(State(api): State<Api>, _: MayRead) -> Result<Json<Vec<Unusabl
     info(title = "tiertrack depot", description = "Times are Unix milliseconds. A refusal is `{\"error\": \"…\"}`."),
     paths(readings::post, readings::get, gaps::get, influx::write, influx::ping, webhooks::receive, rejections, unusable,
         excursions::list, excursions::counts, excursions::acknowledge, excursions::acknowledge_many,
+        excursions::recheck,
         sensors::whoami, sensors::uplink, sensors::list, sensors::latest, sensors::history),
     security(("token" = [])),
 )]

@@ -1,0 +1,54 @@
+# Late readings give the true runs
+
+It replaces the rule of [the first design](excursions.md), that late readings never split or remove an excursion.
+
+## The problem
+
+After an outage a gateway sends its live reading, and then its backlog, oldest first. A batch that ends warm makes a run that reaches the live reading, and that run was kept for good.
+It needed no fault. An outside test saw 3 warm minutes listed as 501. In another, a note on a run at 9 °C also covered a later thaw at 25 °C, which paged nobody. With random runs in batches of 97, 67 of 112 true excursions were missing.
+The judges did not see it, because they accepted any listed excursion that overlapped a true run.
+
+## The design
+
+**A depot restates each stretch that late readings change:** "between these times the runs are exactly these". One function applies that to the roots' list and to the depot's.
+An excursion stays with the reading in its id. So a note stays on what its author saw, and a part that is split off is new and pages.
+
+| Choice | Why |
+|---|---|
+| Reading stops once unchanged readings span `for`, and the list supplies the rest | To read every run whole makes a long run that comes in batches cost the square of its length |
+| After a split the parts are read whole, up to 100,000 readings a side | The list cannot say which part had the extremes |
+| Under a rule that was put later, at least 1,000 readings are read | Its run may be listed only under the version before, so there is no edge to take. Borrowing that version's edge fails if it has just withdrawn the part |
+| A run carries a *proof*: sure, thin, if listed, or if longer | The first draft had two flags for unread edges, and a count. It had no place for a run from before the rule, one that has only stood, or one beside a gap. An edge needs no flag: a run that touches it says so |
+| Stretches are never joined | Applying them in turn gives the same list. Joining needs a second pass, or reads a long run again for each |
+| While a depot looks back, it reads the touched stretches again and sends only the result | Events are then told twice, and an old restatement would bring back a disproved run. Composing restatements was the other way, but their unread edges refer to a list that the depot does not have. Owed history can use the same function, `restated_afresh` |
+| A value that stood, and whose end then shows it short, is withdrawn, though all came in order | Otherwise the list depends on the timing of batches. The depot says so, and not the root, so that a log of 0.5.0 replays to the same list |
+| A late reading's value goes into an earlier version's excursion with the same start and end | Leaving that as it was would hide the value, since the new version lists no twin |
+
+`Found` and its widening stay. Looking back needs them, and so does the replay of a 0.5.0 root's log, which is why `reaches_to`, `cut_around` and `widen_under_other_version` were not deleted.
+
+## What else was rejected
+
+| Option | Why |
+|---|---|
+| Bridge no long step between readings | It hides a thaw whose probe lost power |
+| The depot waits before it confirms | More state at a cursor, and the list lags coverage. Only the page of a thin run waits |
+| The earliest part keeps the id | A note moves to a run that nobody saw |
+| An age for imports, or no flag | A longer outage would lose its page. A logger that is added on arrival must page for its journey |
+
+## A gap is never an answer
+
+Searches took missing log for "no reading". Intake guessed which gaps a rule might need, and explanations fetched nothing, so a rebuilt depot paged for a defrost.
+Now a step names the gaps that stopped it, and is thrown away while one may yet be fetched: 15 s for a run, and 5 s for a spell. A start that was told without its spell is explained again when the log has come.
+
+Making a gap an error was the first plan. That ends the session, and needs every search to know what has been given up. A dry run before each report would double the work of any depot that has trimmed its log.
+With equality demanded, 5 of the first 300 seeds had an excursion with only bounds though hubs had its log, before this change.
+
+## Marks
+
+An event's place among reports decided whether it was past its rule's end, and hubs join reports. The depot now marks a belated event, and only if the log says that its readings were passed on or pending.
+Imports are marked in the same way. A mark is an event of its own, so other events cost nothing more.
+
+## What the tests found
+
+- The property test, with equality after every batch, found one bug in the new code: a run that a relabel had cut was confirmed again from its new start, and listed twice. It is now told as `Found`, which the roots cut.
+- Passing readings on newest first lists no false run even for a moment.
