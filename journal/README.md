@@ -98,6 +98,9 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Covered log that nobody holds](holes.md)
 - [A log that can change its line](rebasing-a-log.md)
 - [Keys in the log](keys-in-the-log.md)
+- [Stamps in the log](stamps-in-the-log.md)
+- [The inbox is a branch](the-inbox-is-a-branch.md)
+- [Messages in the simulator](messages-in-the-simulator.md)
 - [Depots sign what hubs keep](signed-copies.md)
 
 **Roots and their disks**

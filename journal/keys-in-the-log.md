@@ -1,5 +1,7 @@
 # Keys in the log
 
+[Stamps](stamps-in-the-log.md) have replaced this record and its reserved times, and done most of what is left. A key still goes where this says.
+
 **Problem.** An `Idempotency-Key` was in a file beside the log. A lost disk's readings came back from the hubs without it, so a repeat was dated anew and counted again. That hit the very gateway
 that follows the guide, and sends a batch again when the source shows another `log`.
 
@@ -39,6 +41,6 @@ Frames could be records, at about 30 bytes of uplink each. That was not built, s
 
 ## What is left
 
-It is [listed](../docs/known-issues/lost-or-doubled/a-request-with-a-key-counts-again-where-its-key-is-out-of-reach.md). A depot that cannot reach a key logs on, since refusing would blind its own siren for a whole outage. To count once even so,
+A depot that cannot reach a key logs on, since refusing would blind its own siren for a whole outage. To count once even so,
 offering would have to look each key up, and give the readings that follow it the first try's times. That needs the index inside the state machine.
 After a move, the new depot would have to ask the old about every key for a day, and keep the readings pending while that one is away. A warm fridge would then not page.

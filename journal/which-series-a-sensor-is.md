@@ -27,7 +27,7 @@ A changed `host` now stops a sensor, aloud, until someone says that it means not
 A depot tells each claim once, and again to restored roots. That is the sensor's name and its line, about 50 bytes for `temperature,sensor=fridge`. It asks only when a sensor has come or its log has been rebased, so a calm network pays nothing.
 A claim has a turn, which rises when a mapping hands the sensor on. The higher turn wins, and the roots' wins a tie. So an old image, or a depot that the sensor returns to, cannot bring back an earlier choice.
 
-Lines of a sensor in doubt get 503 until the answer comes. A depot that has had none for 30 s logs on, since it would otherwise be blind for a whole outage. That is a [known issue](../docs/known-issues/wrong/another-series-can-take-a-sensor-if-the-roots-are-out-of-reach.md).
+Lines of a sensor in doubt get 503 until the answer comes. A depot once logged on after 30 s without one. It now [hears a moved sensor's series in its config](the-inbox-is-a-branch.md), so only a new disk waits, and that has just been linked.
 
 Every line now has its series built and compared, where only tagged ones did. That cost was not measured. The simulator does not have these messages, since it has no line protocol.
 

@@ -1,6 +1,6 @@
 # A broker's crash can have its queue count twice
 
-This is still [open](../../docs/known-issues/lost-or-doubled/a-brokers-crash-can-count-its-queue-twice.md).
+For changed values it was fixed by [stamps in the log](../stamps-in-the-log.md). For messages without a time it is [a limit](../../docs/known-issues/limits.md#gateways-and-brokers).
 
 **Found by** an outside test of clients and connectors. A door opened and shut under one `last_seen` while its depot was off. The depot took that queue, and Mosquitto was killed before its next autosave.
 The root counted two openings, and a message with no time was logged twice. It showed in 2 runs of 2. A clean stop of the broker passed.

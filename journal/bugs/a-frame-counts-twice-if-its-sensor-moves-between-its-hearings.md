@@ -1,6 +1,6 @@
 # A LoRaWAN frame counts twice if its sensor moves between its two hearings
 
-This is still [open](../../docs/known-issues/lost-or-doubled/a-frame-counts-twice-if-its-sensor-moves-between-its-hearings.md).
+It was fixed by [stamps in the log](../stamps-in-the-log.md). What follows was written before that.
 
 **Found by** an outside test of clients and connectors. Two depots shared a broker, and a frame was heard twice, 4 s apart, with a `fleet apply` between. It counted at both, in 2 runs of 2. A move after both hearings passed.
 

@@ -1,6 +1,6 @@
 # A reading counts at two depots, if its sensor is moved in, out and in, and retired, in one outage
 
-It is [open](../../docs/known-issues/lost-or-doubled/a-kept-reading-can-count-at-both-depots.md), and no fix has been tried.
+It was fixed by [the inbox](../the-inbox-is-a-branch.md). What follows was written before that.
 
 **Found by** [a review](../runs/review-of-kept-readings.md) on real processes. The reading of the stay at the other depot counted at both, though it had a time. Without the retirement it counted once.
 

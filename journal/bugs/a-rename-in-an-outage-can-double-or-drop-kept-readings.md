@@ -11,4 +11,4 @@ A path would not do, since `*`, `each` and `history` reach one value by several.
 and `a_renamed_value_is_known_by_its_place_in_a_list_or_a_line_and_under_a_wildcard`.
 
 **Cost.** One more walk of each mapped message, and about 20 bytes for each counted value of a kept one. If one change adds a second sensor on a path and a later one retires the first, that looks like a rename,
-and the value counts only for the first: [the depot has only the last mapping](../../docs/known-issues/wrong/a-kept-message-is-read-by-the-last-mapping-of-an-outage.md).
+and the value counts only for the first: the depot had only the last mapping, until [the inbox](../the-inbox-is-a-branch.md).

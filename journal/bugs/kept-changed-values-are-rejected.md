@@ -1,6 +1,6 @@
 # A live message can cost a new sensor its kept changed values
 
-It is [open](../../docs/known-issues/lost-or-doubled/a-live-message-can-cost-a-new-sensor-its-kept-changed-values.md), and no fix has been tried.
+It was fixed by [the inbox](../the-inbox-is-a-branch.md). What follows was written before that.
 
 **Found by** an outside test of connectors, on real processes.
 

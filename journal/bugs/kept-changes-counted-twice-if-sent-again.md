@@ -1,6 +1,6 @@
 # Kept changes under one time counted twice if they were sent again
 
-That is fixed while the depot lacks their sensor. It is still [open](../../docs/known-issues/lost-or-doubled/kept-changes-count-twice-if-sent-again-once-their-sensor-is-known.md) if the repeat comes after the depot has heard of it.
+It was fixed by [stamps in the log](../stamps-in-the-log.md). What follows was written before that.
 
 **Found by** an outside test of clients. A door was added while its depot was cut off. One request had open and shut under one `last_seen`, and was sent twice under one key. The log had four readings.
 

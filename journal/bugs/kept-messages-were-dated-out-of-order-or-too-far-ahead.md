@@ -1,6 +1,6 @@
 # Kept messages without times were dated out of order, or so far ahead that they were rejected
 
-The order is fixed. The long queue is [open](../../docs/known-issues/lost-or-doubled/a-long-kept-queue-without-times-is-rejected.md).
+It was fixed by [the inbox](../the-inbox-is-a-branch.md). What follows was written before that.
 
 **Found by** an outside test of clients, with a sensor that was added while its depot was cut off, and a broker's queue. After a restart or a request with a key, its newest reading was dated before older ones, and `latest` had an old value.
 Of a queue of 90,000, the last 16,000 to 21,000 were rejected for `wrong_clock`.

@@ -1,6 +1,6 @@
 # Kept readings count for the next owner, if a sensor is added, retired and added again in one outage
 
-It is [open](../../docs/known-issues/wrong/kept-readings-can-count-for-the-next-owner.md). A fix was tried and undone.
+It was fixed by [the inbox](../the-inbox-is-a-branch.md). What follows was written before that.
 
 **Found by** [a review](../runs/review-of-kept-messages.md) on real processes, which has the steps.
 

@@ -9,7 +9,7 @@
 **Fix.** It keeps the message, or the line, wherever something in it was passed over, and reads it again with the usual parsers (`strangers/message.rs`). Sensors that intake judged then are left out, and so is a value that counted under a name which has given way.
 What the old mapping read is kept too, for a sensor whose mapping is gone by then.
 
-A depot is sent only the newest mappings, so [a second change in one outage](../../docs/known-issues/wrong/a-kept-message-is-read-by-the-last-mapping-of-an-outage.md) is still misread. That was not attempted: the roots would have to keep and send earlier mappings.
+A second change in one outage was still misread, until [the inbox](../the-inbox-is-a-branch.md).
 
 **Cost.** A message with any unused field now takes the second sync. The 64 MiB held 800,000 readings, and hold by estimate 250,000 short lines, or 35,000 uplinks of 1.5 KB. Each tagged line is copied while it is judged. None of that was measured.
 

@@ -10,7 +10,7 @@
 
 **Cost.** None. A disk that is lost between one message's two copies can still have it count twice, as it can any message without a time that was logged and not yet acknowledged. A hub must have copied the reading in that moment.
 
-**What is left** is [a filter that goes while the disk is lost](../../docs/known-issues/lost-or-doubled/a-filter-that-a-lost-disk-forgot-brings-copies.md). A clean session would end it, and lose what is published meanwhile.
+**A filter that goes while the disk is lost** is now dropped too, since [the config has the former mappings](../the-inbox-is-a-branch.md). A clean session would also end it, and lose what is published meanwhile.
 The filters that match a topic can be listed and dropped blindly, but they number about 4 × 2ⁿ for n levels, and the first message has counted twice by then.
 To take an unknown id for one that overlaps all would drop messages at a broker that leaves some ids out. Neither was built.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The time that a second hearing is given is logged as a request's is, under a hash of that hearing.
 
-First hearings are still not logged, so a disk that is lost [between the two](../../docs/known-issues/lost-or-doubled/a-frame-counts-twice-if-the-disk-is-lost-between-its-hearings.md) counts both. That was not attempted: it needs a record, and so uplink traffic, for every frame.
+A disk that was lost between the two hearings still counted both, until [stamps in the log](../stamps-in-the-log.md).
 
 **Cost.** About 40 bytes of uplink for each reading of a second hearing, and a sync. A new disk takes an old frame only once it has fetched its keys.
 

@@ -11,7 +11,7 @@ And a restart forgot that the broker reuses ids, so the drop was silent again.
 
 **Cost.** A checksum of each message at QoS 1.
 
-**What is left** is [a known issue](../../docs/known-issues/lost-or-doubled/a-broker-that-reuses-a-packet-id-can-have-a-new-message-taken-for-a-repeat.md), with no fix. Take a run in which the acknowledgement is lost, and one in which it arrives
+**What is left** is [a limit](../../docs/known-issues/limits.md#gateways-and-brokers), with no fix. Take a run in which the acknowledgement is lost, and one in which it arrives
 and all that the broker then sends is lost. The depot receives the same bytes in both. A marker in the session, such as a subscription sent after the acknowledgement, only moves the doubt to between those two packets.
 
 **Test.** `a_new_message_under_the_last_ones_id_is_no_repeat_of_that_though_the_connection_ends_before_it_is_taken`.

@@ -1,6 +1,6 @@
 # Another series takes a moved sensor while the roots are out of reach
 
-It is [open](../../docs/known-issues/wrong/another-series-can-take-a-sensor-if-the-roots-are-out-of-reach.md), and that file says how it shows. Who found it was not recorded. It has been listed since aa342b6b.
+A depot now hears the series with the move, and no longer logs on without it. The rest is [a limit](../../docs/known-issues/limits.md#gateways-and-brokers). Who found it was not recorded.
 
 **Cause.** Only the roots carry [which series a sensor is](../which-series-a-sensor-is.md) from one depot or disk to the next. A depot that they cannot tell gives the sensor to the first series that comes.
 

@@ -253,8 +253,8 @@ impl<L: Log> Depot<L> {
         }
         let pending = Vec::from_iter(still_pending(batches).into_iter().flat_map(|batch| batch.others));
         // The rest are in the hole, and had no log time of their own to be missed at.
-        records
-            .extend((pending.len() < cursor.pending as usize).then_some(Record::Lost { from: time + 1, to: time + 1 }));
+        let held = pending.iter().filter(|it| matches!(it, Record::Pending { .. })).count();
+        records.extend((held < cursor.pending as usize).then_some(Record::Lost { from: time + 1, to: time + 1 }));
         records.extend(pending);
         Ok(Switch { shared, base, fetched: Vec::new(), sealed: time, records })
     }
@@ -270,9 +270,13 @@ pub(super) fn tip_unless_gone(log: &dyn Log, time: Time) -> io::Result<Option<Ti
 
 pub(super) fn still_pending(batches: Vec<Batch>) -> Vec<Batch> {
     let mut batches = without_resolved(batches);
+    let is_pending = |record: &Record| matches!(record, Record::Pending { .. });
+    let times =
+        BTreeSet::from_iter(batches.iter().filter(|it| it.others.iter().any(is_pending)).map(|it| it.logged_at));
     batches.retain_mut(|batch| {
         batch.readings.clear();
-        batch.others.retain(|record| matches!(record, Record::Pending { .. }));
+        let has_any = times.contains(&batch.logged_at);
+        batch.others.retain(|record| is_pending(record) || has_any && matches!(record, Record::Stamp(_)));
         !batch.is_empty()
     });
     batches

@@ -5,13 +5,14 @@
 use std::collections::HashMap;
 use std::io;
 
-use tiertrack_query::{Batch, Log, Reading, Record, SensorNo, Time, Version};
-
-use super::judging::{Draft, Judge, Verdict};
-use super::{Depot, Origin};
 use tiertrack_protocol::rejections::{Reason, Reasons, Rejections};
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_protocol::{LogId, Now};
+use tiertrack_query::{Batch, Log, Reading, Record, SensorNo, Stamp, Time, Version};
+
+use super::judging::{Draft, Judge, Verdict};
+use super::stamps::{Dater, Stamping};
+use super::{Depot, Origin, Sending, TooWide};
 
 /// Why a reading from the future is rejected.
 pub(super) const EARLY: &str = "more than a minute ahead of the depot's clock";
@@ -49,6 +50,32 @@ pub struct Receipt {
     pub rejected: Vec<(usize, String)>,
     /// The first item that was not looked at, where [`Depot::ingest_what_fits`] left some.
     pub rest_from: Option<usize>,
+    /// The indexes of those that are pending, in no order.
+    pub pending_items: Vec<usize>,
+    /// The indexes of those that an id has shown to be repeats.
+    pub repeats: Vec<usize>,
+}
+
+impl Receipt {
+    /// Adds that of the part of its batch which begins at this index.
+    pub(crate) fn add(&mut self, from: usize, part: Receipt) {
+        (self.log, self.through, self.fleet) = (part.log, part.through, part.fleet);
+        (self.logged_at, self.rest_from) = (part.logged_at.or(self.logged_at), part.rest_from.map(|it| from + it));
+        self.accepted += part.accepted;
+        self.duplicate += part.duplicate;
+        self.pending += part.pending;
+        self.rejected.extend(part.rejected.into_iter().map(|(index, why)| (from + index, why)));
+        self.pending_items.extend(part.pending_items.into_iter().map(|index| from + index));
+    }
+}
+
+/// Items to be judged. Each of the other lists is empty, or has one entry for each.
+#[derive(Clone, Copy)]
+pub(crate) struct Offer<'a, 'b> {
+    pub items: &'a [Item<'b>],
+    /// Without these, each goes under its sensor's present number.
+    pub numbers: &'a [SensorNo],
+    pub stamps: &'a [Option<Stamping>],
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -57,6 +84,10 @@ pub enum IntakeError {
     NotAdmitted,
     #[error("this depot is fetching its log from a hub, and cannot yet tell which readings it has; send them again")]
     Fetching,
+    #[error("this depot is searching for earlier messages, so as to count each once; send this one again")]
+    Searching,
+    #[error("this depot has just been given other sensors; send the message again")]
+    Outdated,
     #[error("this depot is asking the roots which series of line protocol its sensors are; send the lines again")]
     AwaitsSeries,
     #[error("this depot's clock does not fit its log, and it has not yet reached a hub to learn the time")]
@@ -91,6 +122,7 @@ impl<L: Log> Depot<L> {
         match (self.is_admitted(), self.clock.is_set()) {
             (false, _) => Err(IntakeError::NotAdmitted),
             (_, false) => Err(IntakeError::ClockNotSet),
+            _ if self.awaits_kept() => Err(IntakeError::Searching),
             _ if self.is_rebasing() => Err(IntakeError::Fetching),
             _ => Ok(()),
         }
@@ -99,6 +131,11 @@ impl<L: Log> Depot<L> {
     /// A later reading may be in the future, and so does not count yet.
     pub fn can_judge_to(&self, now: Now) -> Time {
         self.clock.doubtful(now).start + READING_AHEAD
+    }
+
+    /// A later reading is rejected. That is further ahead while the depot's own clock may be slow.
+    pub(crate) fn takes_readings_to(&self, now: Now) -> Time {
+        self.clock.doubtful(now).end + READING_AHEAD
     }
 
     /// The time to give a reading that comes without one.
@@ -191,10 +228,8 @@ impl<L: Log> Depot<L> {
         batch: impl IntoIterator<Item = Item<'a>>,
         may_leave_rest: bool,
     ) -> Result<Receipt, IntakeError> {
-        self.follow_cuts(now);
-        self.check_ready()?;
-        let (draft, receipt) = self.judge_batch(now, origin, (&Vec::from_iter(batch), &[]), may_leave_rest)?;
-        self.log_draft(now, None, draft, receipt)
+        let too_wide = if may_leave_rest { TooWide::Left } else { TooWide::Rejected };
+        self.take(now, Sending { origin, items: &mut Vec::from_iter(batch), sent: &[], key: None, too_wide })
     }
 
     /// Logs what is new among readings that this depot has acknowledged before. They are rejected only if they conflict. If `logged_at` is
@@ -206,6 +241,18 @@ impl<L: Log> Depot<L> {
         origin: Origin,
         logged_at: Option<Time>,
         readings: &[Reading],
+    ) -> Result<Receipt, IntakeError> {
+        self.offer_stamped(now, origin, logged_at, readings, &mut |_| None)
+    }
+
+    /// The same, where `stamp_of` gives the stamps that they have been logged with.
+    pub(crate) fn offer_stamped(
+        &mut self,
+        now: Now,
+        origin: Origin,
+        logged_at: Option<Time>,
+        readings: &[Reading],
+        stamp_of: &mut dyn FnMut(Reading) -> Option<Stamp>,
     ) -> Result<Receipt, IntakeError> {
         let layout = self.numbering.layout.clone();
         let heard = logged_at.and_then(|at| self.heard_by(at)).map_or(layout.fleet, |heard| heard.fleet);
@@ -220,8 +267,18 @@ impl<L: Log> Depot<L> {
             let present = numbers.iter().rfind(works).filter(is_other_stay);
             (Ok(Incoming { sensor: name, time, value }), *present.unwrap_or(&sensor))
         };
-        let (items, numbers): (Vec<_>, Vec<_>) = readings.iter().map(named).unzip();
-        let (draft, receipt) = self.judge_batch(now, origin, (&items, &numbers), false)?;
+        let (mut items, numbers): (Vec<_>, Vec<_>) = readings.iter().map(named).unzip();
+        let (own, mut stamps) = (Vec::from_iter(readings.iter().map(|&it| stamp_of(it))), Vec::new());
+        if own.iter().any(Option::is_some) {
+            self.follow_pending()?;
+            self.search_for_stamped(now, own.iter().flatten().copied())?;
+            let mut dater = Dater::new(self, now);
+            for (reading, stamp) in items.iter_mut().flatten().zip(own) {
+                stamps.push(stamp.map(|stamp| dater.recognise(reading, stamp)).transpose()?);
+            }
+        }
+        let offer = Offer { items: &items, numbers: &numbers, stamps: &stamps };
+        let (draft, receipt) = self.judge_batch(now, origin, offer, false)?;
         self.log_draft(now, logged_at, draft, receipt)
     }
 
@@ -231,7 +288,7 @@ impl<L: Log> Depot<L> {
         &mut self,
         now: Now,
         origin: Origin,
-        (items, numbers): (&[Item], &[SensorNo]),
+        Offer { items, numbers, stamps }: Offer,
         may_leave_rest: bool,
     ) -> Result<(Draft, Receipt), IntakeError> {
         self.follow_pending()?;
@@ -239,7 +296,9 @@ impl<L: Log> Depot<L> {
         let mut verdicts = Vec::with_capacity(items.len());
         for &index in &order {
             let verdict = match &items[index] {
-                Ok(incoming) => judge.judge(*incoming, numbers.get(index).copied())?,
+                Ok(incoming) => {
+                    judge.judge(*incoming, numbers.get(index).copied(), stamps.get(index).and_then(Option::as_ref))?
+                }
                 Err(malformed) => Verdict::Rejected(Reason::Malformed, malformed.why.clone()),
             };
             if matches!(verdict, Verdict::Rejected(Reason::BatchTooWide, _))
@@ -261,7 +320,7 @@ impl<L: Log> Depot<L> {
                 Verdict::Accepted => receipt.accepted += 1,
                 _ if rest_from.is_some_and(|from| index >= from) => {}
                 Verdict::Duplicate => receipt.duplicate += 1,
-                Verdict::Pending => receipt.pending += 1,
+                Verdict::Pending => receipt.pending_items.push(index),
                 Verdict::Rejected(reason, why) => {
                     match &items[index] {
                         Ok(incoming) => self.note_rejected(now, (reason, &why), *incoming),
@@ -271,6 +330,7 @@ impl<L: Log> Depot<L> {
                 }
             }
         }
+        receipt.pending = receipt.pending_items.len();
         receipt.rejected.sort_by_key(|rejected| rejected.0);
         Ok((draft, receipt))
     }
@@ -293,7 +353,7 @@ impl<L: Log> Depot<L> {
         draft: Draft,
         mut receipt: Receipt,
     ) -> Result<Receipt, IntakeError> {
-        if !draft.is_empty() {
+        if !draft.is_empty() || !draft.stamps.is_empty() {
             let clock = self.clock.at(now);
             if at.is_none() {
                 self.clock.commit();
@@ -302,10 +362,22 @@ impl<L: Log> Depot<L> {
             // Rivals are told apart, and put in order, by their log times.
             let first = self.log.last_time().unwrap_or(0) + Time::from(draft.has_rival);
             let logged_at = at.unwrap_or(clock.max(self.sealed + 1).max(first));
+            let stamps = Vec::from_iter(Stamp::joined(draft.stamps).into_iter().map(Record::Stamp));
+            let has_stamps = !stamps.is_empty();
             let batch = Batch { logged_at, boot: self.boot, readings: draft.readings, others: draft.others };
-            self.log.append_batch(batch).inspect_err(|error| self.note_if_full(error))?;
-            (self.has_no_room, receipt.logged_at) = (false, Some(logged_at));
-            self.note_late(now, draft.late);
+            if has_stamps {
+                let stamps = Batch { logged_at, boot: self.boot, readings: Vec::new(), others: stamps };
+                self.log.append_batch(stamps).inspect_err(|error| self.note_if_full(error))?;
+            }
+            if !batch.is_empty() {
+                self.log.append_batch(batch).inspect_err(|error| {
+                    self.note_if_full(error);
+                    // Those stamps must not hold for another message's readings.
+                    self.sealed = if has_stamps && at.is_none() { logged_at } else { self.sealed };
+                })?;
+                (self.has_no_room, receipt.logged_at) = (false, Some(logged_at));
+                self.note_late(now, draft.late);
+            }
         }
         // A duplicate may be anywhere in the log.
         (receipt.log, receipt.through) = (self.log_id(), self.log.last_time().unwrap_or(0));
@@ -313,7 +385,7 @@ impl<L: Log> Depot<L> {
     }
 }
 
-pub(super) type Item<'a> = Result<Incoming<'a>, Malformed<'a>>;
+pub type Item<'a> = Result<Incoming<'a>, Malformed<'a>>;
 
 /// The items' places. A batch in which no sensor's time falls keeps its order, and of two readings with one time the first stays first.
 fn in_order_of_time(items: &[Item]) -> Vec<usize> {

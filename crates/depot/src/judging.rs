@@ -8,12 +8,12 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 
 use tiertrack_protocol::rejections::Reason;
-use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_protocol::{END_OF_TIME, Now, YEAR_2000};
-use tiertrack_query::{Doubt, Found, Gap, Log, MAX_VALUE, Millis, Reading, Record, SensorNo, Time, gap_in};
+use tiertrack_query::{Doubt, Found, Gap, Log, MAX_VALUE, Millis, Reading, Record, SensorNo, Stamp, Time, gap_in};
 
 use super::intake::{EARLY, Incoming, IntakeError, decimal};
 use super::spread::Spread;
+use super::stamps::Stamping;
 use super::{Depot, Origin, Place};
 
 /// No row is kept for longer. A sensor whose clock is years slow would otherwise have the whole archive fetched, or fill the room for pending readings.
@@ -48,6 +48,8 @@ pub(super) struct Draft {
     pub pending: usize,
     /// Another value is pending already for the time of one of those.
     pub has_rival: bool,
+    /// Each of one reading, which may be a duplicate.
+    pub stamps: Vec<Stamp>,
     /// The last gap that some of those wait for.
     pub lacks: Option<Gap>,
     /// The sensors that have just sent late readings.
@@ -88,7 +90,34 @@ impl<'a, L: Log> Judge<'a, L> {
     }
 
     /// Without a `number`, it goes under its sensor's present one.
-    pub fn judge(&mut self, incoming: Incoming<'a>, number: Option<SensorNo>) -> Result<Verdict, IntakeError> {
+    pub fn judge(
+        &mut self,
+        incoming: Incoming<'a>,
+        number: Option<SensorNo>,
+        stamping: Option<&Stamping>,
+    ) -> Result<Verdict, IntakeError> {
+        let Some(stamping) = stamping else { return self.judge_reading(incoming, number, 0) };
+        let count = |draft: &Draft| draft.readings.len() + draft.others.len();
+        let before = count(&self.draft);
+        let verdict = self.judge_reading(incoming, number, stamping.stamp.reach())?;
+        if count(&self.draft) > before {
+            self.draft.stamps.push(stamping.stamp.of(self.added[incoming.sensor].reading));
+        } else if stamping.is_news() && matches!(verdict, Verdict::Duplicate | Verdict::Pending) {
+            let (time, value) = (incoming.time, incoming.value);
+            let added = self.added.get(incoming.sensor).map(|it| it.reading.sensor);
+            let sensor = added.or(self.depot.numbering.all_of_name(incoming.sensor).last().copied()).unwrap_or(0);
+            self.draft.stamps.push(stamping.stamp.of(Reading { sensor, time, value }));
+        }
+        Ok(verdict)
+    }
+
+    /// It may be a repeat of one that is dated up to `reach` earlier.
+    fn judge_reading(
+        &mut self,
+        incoming: Incoming<'a>,
+        number: Option<SensorNo>,
+        reach: Millis,
+    ) -> Result<Verdict, IntakeError> {
         let Incoming { sensor: name, time, value } = incoming;
         let numbers = self.depot.numbering.all_of_name(name);
         if numbers.is_empty() {
@@ -106,12 +135,17 @@ impl<'a, L: Log> Judge<'a, L> {
         let lacks = match self.depot.log.find(numbers, time)? {
             Found::There(first) => return Ok(conflict(first.value, value).unwrap_or(Verdict::Duplicate)),
             Found::Lacks(gap) if self.origin != Origin::Accepted => Some(gap),
+            Found::Absent if reach > 0 && self.origin != Origin::Accepted => self.depot.gap_within_reach(time, reach),
             Found::Lacks(_) | Found::Absent => None,
         };
         let suspicion = (self.origin == Origin::Suspect).then_some(Doubt::Key);
         let suspect = |_| numbers.iter().find_map(|&no| Some(self.depot.pending.suspect_at(no, time)?.value));
         let pending = self.depot.pending_value(name, time).or_else(|| suspicion.and_then(suspect));
-        let placed = self.number(incoming, number);
+        let may_have_crossed = reach > 0
+            && !(self.origin.waives(Doubt::Move) || self.origin == Origin::Checked)
+            && self.depot.may_repeat_across_move(incoming, reach);
+        let placed =
+            self.number(incoming, number).map(|(no, doubt)| (no, doubt.or(may_have_crossed.then_some(Doubt::Move))));
         let is_kept =
             || numbers.iter().any(|&no| self.depot.pending.within(no, time..=time).any(|it| it.value == value));
         // The value that is pending is not known to be the first, while this one may have counted out of sight.
@@ -143,7 +177,7 @@ impl<'a, L: Log> Judge<'a, L> {
 
     /// This log has not acknowledged its readings, so they may still be refused.
     fn is_first_hand(&self) -> bool {
-        matches!(self.origin, Origin::Gateway | Origin::Broker | Origin::Rescued)
+        matches!(self.origin, Origin::Gateway | Origin::Broker | Origin::Rescued | Origin::Kept)
     }
 
     /// The number to log a new reading under, and any doubt that a move casts on it.
@@ -194,7 +228,7 @@ impl<'a, L: Log> Judge<'a, L> {
                 [profile.valid_min.unwrap_or(-MAX_VALUE), profile.valid_max.unwrap_or(MAX_VALUE)].map(decimal);
             let why = format!("the value is outside this sensor's valid range, {min} to {max}");
             Some(rejected(Reason::InvalidValue, why))
-        } else if time > clock.doubtful(self.now).end + READING_AHEAD {
+        } else if time > self.depot.takes_readings_to(self.now) {
             Some(rejected(Reason::WrongClock, EARLY))
         } else if lacks.is_some() && time < clock.at(self.now).saturating_sub(LONGEST_KEPT.max(*retention)) {
             Some(rejected(Reason::WrongClock, "older than this depot keeps readings, so it may have counted already"))
@@ -241,7 +275,7 @@ impl<'a, L: Log> Judge<'a, L> {
 
     fn add(&mut self, name: &'a str, added @ Added { reading, position }: Added) -> Result<Verdict, IntakeError> {
         let fits = match position {
-            _ if !self.is_first_hand() => true,
+            _ if !self.is_first_hand() || self.origin == Origin::Kept => true,
             Position::Newest => self.spread.admits(reading),
             Position::Between(before, after) => self.spread.admits_late(reading, before, after),
             Position::Unknown(doubt) if self.depot.has_room_for_pending(doubt, self.draft.pending + 1) => true,

@@ -37,7 +37,6 @@ mod recheck;
 mod rejected;
 mod rejection_log;
 mod reporting;
-mod requests;
 mod resets;
 mod rest;
 mod retirement;
@@ -49,6 +48,7 @@ mod session;
 mod silence;
 mod snapshots;
 mod spread;
+mod stamps;
 mod standing;
 mod supply;
 mod trimming;
@@ -77,7 +77,7 @@ use self::fetch::Fetcher;
 pub use self::from_copy::values_from_copy;
 use self::full_disk::Unsaved;
 use self::holes::Holes;
-pub use self::intake::{Incoming, IntakeError, Malformed, Receipt};
+pub use self::intake::{Incoming, IntakeError, Item, Malformed, Receipt};
 pub use self::local::{FOLLOW_EVERY, Listing, LocalExcursion, LocalExcursions, NoteError, SideFiles};
 use self::look_back::LookingBack;
 pub use self::look_back::Pace;
@@ -86,6 +86,7 @@ use self::moves::{Answering, Errands, Releasing};
 use self::note::read_note;
 pub use self::note::{SavedConfig, layout_in_note};
 use self::numbering::Numbering;
+pub use self::offering::KeptReading;
 use self::offering::Queue;
 use self::opening::HeldWelcome;
 use self::parents::Parents;
@@ -94,11 +95,11 @@ pub use self::pending::{MOST_PENDING, Origin, pending_in};
 pub use self::recheck::Rechecked;
 use self::rejected::Unnoted;
 use self::rejection_log::RejectionLog;
-pub use self::requests::Searched;
 use self::session::Session;
 pub use self::silence::LastReading;
 use self::snapshots::Snapshots;
 pub use self::snapshots::{ConvertTotals, totals_to_bytes};
+pub use self::stamps::{Dating, Sending, Sent, TooWide};
 use self::standing::Standing;
 use self::supply::Supplier;
 pub use self::supply::extract;
@@ -161,6 +162,9 @@ pub struct Depot<L> {
     /// While its cursor is that of restored roots.
     sequel: Option<sequel::Search>,
     postponed_branches: BTreeSet<u64>,
+    /// See [`Depot::note_kept`].
+    kept_read_to: Option<usize>,
+    stamps: stamps::StampIndex,
     /// The log's, when this boot began.
     known_cuts: Vec<Cut>,
     /// The root's time has shown that its clock was slow after an open cut.
@@ -205,9 +209,8 @@ pub struct Depot<L> {
     farewell: Option<(tiertrack_protocol::Conn, u64)>,
     /// The notes that are on their way, by the ids of their messages. Each has any reply, with the restore id of the roots that gave it.
     note_replies: BTreeMap<u64, Option<(u64, Option<tiertrack_protocol::relay::Outcome>)>>,
-    /// The roots' last word on claims, with the id of the message that it answers, until the daemon takes it.
-    heard_applied: Option<(tiertrack_query::Version, Time)>,
     revival: revival::Revival,
+    /// The roots' last word on claims, with the id of the message that it answers, until intake takes it.
     heard_claims: Option<(u64, tiertrack_protocol::claims::Claims)>,
     /// The roots' last answer about its list of excursions, and the id of the question.
     heard_list: Option<(u64, Box<tiertrack_protocol::lists::ListDifference>)>,
@@ -251,6 +254,8 @@ impl<L: Log> Depot<L> {
             strays: Queue::default(),
             sequel: None,
             postponed_branches: BTreeSet::new(),
+            kept_read_to: None,
+            stamps: Default::default(),
             known_cuts: log.cuts(),
             was_slow_at_cut: false,
             confirmed: -1,
@@ -290,7 +295,6 @@ impl<L: Log> Depot<L> {
             releasing: Releasing::default(),
             farewell: None,
             note_replies: BTreeMap::new(),
-            heard_applied: None,
             revival: Default::default(),
             heard_claims: None,
             heard_list: None,

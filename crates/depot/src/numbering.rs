@@ -67,6 +67,12 @@ impl Numbering {
         self.by_name.get(name).map_or(&[], Vec::as_slice)
     }
 
+    /// The first number that this one's name has had here.
+    pub fn first_of_name(&self, sensor: SensorNo) -> SensorNo {
+        let name = self.layout.sensors.get(usize::from(sensor));
+        name.and_then(|it| self.all_of_name(&it.name).first().copied()).unwrap_or(sensor)
+    }
+
     /// The number that its readings are logged under, unless it is retired.
     pub fn working(&self, name: &str) -> Option<SensorNo> {
         self.all_of_name(name).iter().copied().rfind(|&no| self.layout.sensors[usize::from(no)].retired.is_none())

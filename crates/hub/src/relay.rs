@@ -1,12 +1,12 @@
 //! Passes what depots say to each other about moved sensors. See [`tiertrack_protocol::relay`].
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tiertrack_protocol::message::{Delivery, HubToDepot, HubToRoot};
 use tiertrack_protocol::relay::{Body, CoveredLog, Outcome, Parcel, Point, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{RELAY_TIMEOUT, WIRED_LOSS};
-use tiertrack_query::{DepotId, SensorNo};
+use tiertrack_query::{DepotId, MessageId, Millis, Reading, SensorNo, Stamp, StampFinder, TWINS_WITHIN};
 use tiertrack_records::fetch::Filter;
 
 use super::{Hub, LookedUp, WalkId};
@@ -22,6 +22,9 @@ const SHARES: u64 = 4;
 const TRICKLE: u64 = 8;
 /// A parcel that has not gone up by now would be answered too late. Its depot is told, and sends a small one next.
 const PATIENCE: Duration = Duration::from_secs(8);
+
+/// A depot searches a day for a key. A hub has no index of them, and reads this much of the log for each parcel.
+const KEYS_SOUGHT: Millis = 3_600_000;
 
 #[derive(Default)]
 pub(super) struct Relay {
@@ -48,15 +51,39 @@ struct Lookup {
 
 impl Lookup {
     fn reply(&self, found: &LookedUp) -> Relayed {
-        let counted = found.batches.iter().flat_map(|batch| batch.counted());
-        let counted = HashMap::<_, _>::from_iter(
-            counted.filter_map(|it| Some(((*self.names.get(&it.sensor)?, it.time), it.value))),
-        );
-        let outcome = |&(name, point): &(usize, Point)| match counted.get(&(name, point.time)) {
-            None if !found.is_whole => Outcome::Unknown,
-            counted => Outcome::of(point.value, counted.copied()),
+        let Body::Check(_, parcel) = &self.question.body else { return self.question.reply(&[]) };
+        // By name and time, with its stamp.
+        let (mut counted, mut finder) = (BTreeMap::new(), StampFinder::default());
+        for batch in &found.batches {
+            finder.take(batch.logged_at, batch.stamps());
+            let own = batch.counted().filter_map(|it| Some(((*self.names.get(&it.sensor)?, it.time), it)));
+            counted.extend(own.map(|(key, it)| (key, (it.value, finder.of(it)))));
+        }
+        let mut spent = BTreeSet::new();
+        let outcome = |(index, &(name, Point { time, value })): (usize, &(usize, Point))| {
+            let stamp = parcel.stamp_of(index, Reading { sensor: 0, time, value });
+            let near = counted.range((name, time - reach(stamp))..=(name, time + reach(stamp)));
+            // Two pulses are two readings, so each here is the twin of only one without an id.
+            let has_twin =
+                near.filter_map(|(&key, &(own, it))| Some((key, own, it?))).any(|(key, own, it)| match stamp {
+                    Some(stamp) => stamp.is_of_same(&it) && (own == value || it.id.outlasts_mappings()),
+                    None => it.stated.is_none() && own == value && spent.insert(key),
+                });
+            match counted.get(&(name, time)) {
+                _ if has_twin => Outcome::Taken,
+                None if !found.is_whole => Outcome::Unknown,
+                counted => Outcome::of(value, counted.map(|it| it.0)),
+            }
         };
-        self.question.reply(&Vec::from_iter(self.readings.iter().map(outcome)))
+        self.question.reply(&Vec::from_iter(self.readings.iter().enumerate().map(outcome)))
+    }
+}
+
+/// How far from a reading's time a copy is searched for another sending of its message.
+fn reach(stamp: Option<Stamp>) -> Millis {
+    match stamp {
+        Some(Stamp { id: MessageId::Key { .. }, stated: None, .. }) => KEYS_SOUGHT,
+        stamp => stamp.map_or(TWINS_WITHIN, |it| it.reach()),
     }
 }
 
@@ -95,8 +122,11 @@ impl Hub {
     fn start_lookup(&mut self, depot: DepotId, question: &Relayed, log: &CoveredLog) -> Option<Lookup> {
         let Body::Check(_, parcel) = &question.body else { return None };
         let readings = parcel.unpack().filter(|_| self.relay.lookups.len() < MOST_LOOKUPS)?;
-        let times = readings.iter().map(|it| it.1.time);
-        let (first, last) = times.clone().min().zip(times.max())?;
+        let spans = readings.iter().enumerate().map(|(index, &(_, Point { time, value }))| {
+            let reach = reach(parcel.stamp_of(index, Reading { sensor: 0, time, value }));
+            (time - reach, time + reach)
+        });
+        let (first, last) = spans.reduce(|all, it| (all.0.min(it.0), all.1.max(it.1)))?;
         let numbers =
             log.numbers.iter().enumerate().flat_map(|(name, numbers)| numbers.iter().map(move |&no| (no, name)));
         let names = BTreeMap::from_iter(numbers);

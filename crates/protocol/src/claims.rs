@@ -2,16 +2,7 @@
 //!
 //! A depot decides that by itself, since it may be cut off. The roots keep a copy for the depot that the sensor moves to, and for a new disk.
 
-use serde::{Deserialize, Serialize};
-
-/// That a series has a sensor.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
-    /// One of the series' lines, without its time. Only depots read it.
-    pub line: String,
-    /// How many have had the sensor before.
-    pub turn: u32,
-}
+pub use tiertrack_query::Claim;
 
 /// Some sensors' claims, by name.
 pub type Claims = Vec<(String, Claim)>;

@@ -4,7 +4,7 @@
 //! repeats anything. The depot that asks has the readings on its disk, and asks again until each is dealt with.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, MAX_VALUE, SensorNo, Time, Version};
+use tiertrack_query::{DepotId, MAX_VALUE, MessageId, Reading, SensorNo, Stamp, Time, Version};
 pub use tiertrack_series::Point;
 use tiertrack_series::{Decoder, Encoder};
 
@@ -14,6 +14,9 @@ use crate::notes::DepotNote;
 use crate::signing::{Author, Hash, Notary, Purpose, Signature, hash_of, is_of_usual_size};
 use crate::validate::LONGEST_NAME;
 use crate::{Cursor, END_OF_TIME};
+
+/// In a parcel, as a rule.
+const STAMP_BYTES: usize = 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Relayed {
@@ -47,9 +50,6 @@ pub enum Body {
     Listed(Box<ListDifference>),
     /// What the root makes of a pass. For each name, it has the latest time of a reading that the sender could have taken in good faith.
     Passed(Parcel, Vec<Time>),
-    /// Asks the root when this version of the fleet was applied.
-    WantApplied(Version),
-    Applied(Version, Time),
     /// Asks the root to [revive](tiertrack_query::Catalog::revive) these sensors. A new config is the answer, unless it cannot.
     Revive(Vec<(SensorNo, Time)>),
     CannotRevive,
@@ -91,7 +91,6 @@ impl Body {
     fn size(&self) -> usize {
         match self {
             Body::Check(_, parcel) | Body::Pass(parcel) | Body::Passed(parcel, _) => parcel.size(),
-            Body::WantApplied(_) | Body::Applied(..) => size_of::<(Version, Time)>(),
             Body::Reply(runs) => runs.len(),
             Body::Revive(sensors) => size_of_val(&sensors[..]),
             Body::CannotRevive => 0,
@@ -156,6 +155,17 @@ impl Outcome {
 pub struct Parcel {
     pub names: Vec<String>,
     block: Vec<u8>,
+    /// In order. Only the ids of requests and of frames mean the same at another depot.
+    stamps: Vec<ParcelStamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct ParcelStamp {
+    /// Of its reading in the parcel.
+    index: u16,
+    id: MessageId,
+    place: u32,
+    stated: Option<Time>,
 }
 
 /// Where a hub can look up what has counted at a depot that is away.
@@ -177,7 +187,7 @@ impl Relayed {
     }
 
     pub fn is_reply(&self) -> bool {
-        matches!(self.body, Body::Reply(_) | Body::Claims(_) | Body::Listed(_) | Body::Applied(..) | Body::CannotRevive)
+        matches!(self.body, Body::Reply(_) | Body::Claims(_) | Body::Listed(_) | Body::CannotRevive)
     }
 
     pub fn is_note(&self) -> bool {
@@ -225,7 +235,24 @@ impl Parcel {
             encoder.push(names.len() as u32, &Vec::from_iter(run.iter().map(|it| it.1)));
             names.push(run[0].0.to_owned());
         }
-        Parcel { names, block: encoder.finish() }
+        Parcel { names, block: encoder.finish(), stamps: Vec::new() }
+    }
+
+    /// Gives its readings their stamps, in order.
+    pub fn with_stamps(mut self, all: impl Iterator<Item = Option<Stamp>>) -> Parcel {
+        let shared =
+            (0..=u16::MAX).zip(all).filter_map(|(index, stamp)| Some((index, stamp.filter(|it| it.id.is_shared())?)));
+        self.stamps =
+            shared.map(|(index, Stamp { id, place, stated, .. })| ParcelStamp { index, id, place, stated }).collect();
+        self
+    }
+
+    /// That of the reading which has this place among all of them.
+    pub fn stamp_of(&self, index: usize, reading: Reading) -> Option<Stamp> {
+        let found = self.stamps.binary_search_by_key(&index, |it| it.index.into()).ok()?;
+        let ParcelStamp { id, place, stated, .. } = self.stamps[found];
+        let is_sound = id.is_shared() && stated.is_none_or(|it| (0..END_OF_TIME).contains(&it));
+        is_sound.then(|| Stamp { id, place, stated, count: 1, ..Stamp::default() }.of(reading))
     }
 
     /// Each reading, after the place of its sensor in `names`. `None` if it is malformed.
@@ -243,7 +270,7 @@ impl Parcel {
     }
 
     pub fn size(&self) -> usize {
-        self.names.iter().map(|name| name.len() + 1).sum::<usize>() + self.block.len()
+        self.names.iter().map(|name| name.len() + 1).sum::<usize>() + self.block.len() + STAMP_BYTES * self.stamps.len()
     }
 }
 

@@ -52,6 +52,9 @@ pub struct Catalog {
     /// As in a [`Layout`].
     #[serde(default)]
     pub branches: Vec<crate::Branch>,
+    /// Stored only [by the roots](crate::with_fleet_history).
+    #[serde(skip)]
+    pub history: Shared<crate::FleetHistory>,
     #[serde(skip)]
     pub(crate) names: std::sync::OnceLock<Arc<crate::name_index::NameIndex>>,
     #[serde(skip)]
@@ -112,6 +115,11 @@ impl DepotEntry {
     /// Whether [`DepotEntry::joined`] can be later than a sensor's `added`.
     pub fn has_late_joiners(&self) -> bool {
         !(self.first_revivals.is_empty() && self.corrected.is_empty())
+    }
+
+    pub(crate) fn mappings_among(&self, all: &[Definition]) -> Vec<Arc<str>> {
+        let used = all.iter().filter(|it| it.depots.as_ref().is_none_or(|depots| depots.contains(&self.name)));
+        used.map(|definition| definition.text.clone()).collect()
     }
 
     /// Its own labels, as they are for the readings of one of its sensors.
@@ -281,9 +289,7 @@ impl Catalog {
     }
 
     pub fn mappings_of(&self, depot: &DepotEntry) -> Vec<Arc<str>> {
-        let used =
-            self.mappings.iter().filter(|it| it.depots.as_ref().is_none_or(|depots| depots.contains(&depot.name)));
-        used.map(|definition| definition.text.clone()).collect()
+        depot.mappings_among(&self.mappings)
     }
 
     fn has_room(&self) -> Result<(), Flaw> {

@@ -104,6 +104,7 @@ impl<'a> Compiler<'a> {
             revived: depot.revived.clone(),
             stays: depot.stays.clone(),
             stale_after: depot.stale_after,
+            history: catalog.history_of(id),
         };
         Layout { version: version.max(layout.head_version()), ..layout }
     }

@@ -48,8 +48,9 @@ impl Layout {
             stays,
             stale_after,
             site,
+            history,
         } = self;
-        (mappings, sensors, lineage, monitors, stays, ended, revived, stale_after, site)
+        (mappings, sensors, lineage, monitors, stays, ended, revived, stale_after, site, history)
     }
 
     pub(crate) fn measures_digest(&self, identities: &[Identity]) -> u64 {

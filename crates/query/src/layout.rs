@@ -91,6 +91,8 @@ pub struct Layout {
     pub stale_after: crate::StaleAfter,
     #[serde(default)]
     pub site: Site,
+    #[serde(default)]
+    pub history: crate::SiteHistory,
 }
 
 impl Layout {

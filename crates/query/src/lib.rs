@@ -26,6 +26,7 @@ mod facts;
 mod figure;
 mod fleet;
 mod fleet_edit;
+mod fleet_history;
 mod fleet_patch;
 mod fleet_rows;
 mod folder;
@@ -66,6 +67,7 @@ mod slips;
 mod span;
 mod sql;
 mod stale_after;
+mod stamp;
 mod stays;
 mod stored;
 mod unless;
@@ -73,7 +75,6 @@ mod utc;
 mod warnings;
 mod zone;
 
-pub use self::content_hash::{Hash, hash_of};
 pub use aggregate::*;
 pub use bounds::Within;
 pub use catalog::*;
@@ -87,6 +88,7 @@ pub use every::{Every, KEPT_WINDOWS};
 pub use facts::*;
 pub use fleet::*;
 pub use fleet_edit::*;
+pub use fleet_history::*;
 pub use fleet_patch::*;
 pub use folder::*;
 pub use formula::MAX_TERM;
@@ -115,10 +117,13 @@ pub use site::*;
 pub use slips::{LONGEST_ADDRESS, typed_duration};
 pub use span::*;
 pub use stale_after::*;
+pub use stamp::*;
 pub use stays::*;
 pub use unless::*;
 pub use utc::{Rfc3339, rfc3339};
 pub use zone::{LAST_TIME, Zone};
+
+pub use self::content_hash::{Hash, hash_of};
 
 /// Unix milliseconds.
 pub type Time = i64;

@@ -88,7 +88,7 @@ pub enum Record {
     FormerWaits(Vec<crate::FormerWait>),
     /// It is never in a depot's log, and adds nothing to a mark. In a copy it may end a batch.
     Proof(Box<Proof>),
-    /// It is logged before the request's readings, so that no copy has any of them without it. No value depends on it.
+    /// What release 0.5.0 logged in place of a keyed request's stamps.
     Request(Box<crate::KeyedRequest>),
     /// The readings of its batch were posted as history. No value depends on it, or on the next two.
     History,
@@ -96,6 +96,8 @@ pub enum Record {
     HeldUp,
     /// The rules are to restate a sensor's runs between these times, ends included.
     Recheck { sensor: SensorNo, from: Time, to: Time },
+    /// It is logged before its readings, so that no copy has any of them without it. No value depends on it.
+    Stamp(crate::Stamp),
 }
 
 /// Why a reading is pending.

@@ -117,6 +117,9 @@ impl Catalog {
         let mut diff = changed.merge(fleet, edit, now)?;
         diff.version = if diff.is_empty() { self.fleet_version } else { changed.version };
         changed.fleet_version = diff.version;
+        if !diff.is_empty() {
+            changed.note_change_of_fleet(self, now);
+        }
         let overfull = changed.find_groups(self);
         Problems::check(overfull.iter().map(|id| too_many_groups().describe(&self.queries[id].name)))?;
         Ok((changed, diff))

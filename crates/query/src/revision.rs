@@ -28,6 +28,8 @@ pub struct Amendment {
     has_head: bool,
     /// Its site has the labels, since the columns have changed.
     has_labels: bool,
+    /// It has the history, since the mappings have changed.
+    has_history: bool,
     /// For each measure that loses some of its feeds and keeps others, in order, the least allowance among those.
     tightest: Vec<Allowance>,
 }
@@ -57,10 +59,11 @@ impl<'a> Reviser<'a> {
     /// `None` if nothing changes.
     pub fn revise(&mut self, depot: DepotId, old: &Outline) -> Option<Revised> {
         let (before, after) = (self.before, self.after);
+        let has_history = after.mappings != before.mappings;
         let has_head = before.schema != after.schema
             || !after.depots[depot as usize].is_shared_with(&before.depots[depot as usize])
             || !after.rules.is_shared_with(&before.rules)
-            || after.mappings != before.mappings;
+            || has_history;
         let mut added = if has_head { self.added.layout(depot) } else { self.added.measures(depot) };
         let head = if has_head { OutlineHead::of(&added) } else { old.head };
         let loses_any = !self.deleted.is_empty() && old.cells().any(|cell| self.deleted.contains(&cell.query));
@@ -77,9 +80,12 @@ impl<'a> Reviser<'a> {
         }
         added.version = head.version.max(body.born);
         (added.sensors, added.lineage) = Default::default();
+        if !has_history {
+            added.history = Default::default();
+        }
         let has_labels = added.site.leave_out_known(before, after);
         let outline = Outline { version: added.version, fleet: added.fleet, head, body };
-        Some(Revised { outline, amendment: Amendment { added, has_head, has_labels, tightest }, kept })
+        Some(Revised { outline, amendment: Amendment { added, has_head, has_labels, has_history, tightest }, kept })
     }
 
     fn without_deleted(&self, old: &Body, kept: &mut Vec<MeasureNo>, tightest: &mut Vec<Allowance>) -> Arc<Body> {
@@ -145,11 +151,14 @@ impl Layout {
     /// This layout without the `deleted` queries, and with an amendment. `None` if that is malformed. Only the digest can
     /// show whether it was meant for this layout.
     pub fn amended(&self, deleted: &[QueryId], amendment: Amendment) -> Option<Layout> {
-        let Amendment { mut added, has_head, has_labels, tightest } = amendment;
+        let Amendment { mut added, has_head, has_labels, has_history, tightest } = amendment;
         let mut old = self.clone();
         let mut measures = std::mem::take(&mut old.measures);
         if has_head {
             (added.sensors, added.lineage) = (old.sensors, old.lineage);
+            if !has_history {
+                added.history = old.history;
+            }
             added.site.fill_in_from(&old.site, &added.monitors, has_labels);
         } else {
             let Layout { version, fleet, branches, measures, predicates, .. } = added;

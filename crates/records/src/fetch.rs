@@ -54,13 +54,14 @@ impl Filter {
     }
 }
 
-/// Those of its readings, whether they are in order, late or pending.
+/// Those of its readings, whether they are in order, late or pending, and those at which its stamps begin.
 pub fn own_times(batch: &Batch) -> impl Iterator<Item = Time> {
     let others = batch.others.iter().filter_map(|record| match record {
         Record::Late { reading, .. } | Record::Pending { reading, .. } => Some(reading),
         _ => None,
     });
-    batch.readings.iter().chain(others).map(|reading| reading.time)
+    let stamps = batch.stamps().filter(|it| it.count > 0).map(|it| it.time);
+    batch.readings.iter().chain(others).map(|reading| reading.time).chain(stamps)
 }
 
 /// What a depot saved at a cursor that the root had confirmed. With it, an empty disk needs none of the log before that.

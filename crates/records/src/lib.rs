@@ -7,6 +7,7 @@
 pub mod fetch;
 mod model;
 pub mod proof;
+mod stamps;
 
 use tiertrack_query::{Batch, Doubt, MAX_BATCH, Proof, Reading, Record, Time};
 use tiertrack_range::RangeCoder;
@@ -14,6 +15,7 @@ use tiertrack_range::adaptive::{Integers, Odds};
 
 use self::model::Model;
 use self::proof::ProofCoder;
+use self::stamps::StampCoder;
 
 /// No record is longer in postcard: a list of every other sensor, or an inherited note.
 const LONGEST_RECORD: usize = 1 << 20;
@@ -70,7 +72,7 @@ impl BatchCoder {
         if size < 0 {
             let others = self.others.get_or_insert_default();
             for place in 0..spend(allowance, others.count.code(coder, given.others.len() as i64), MAX_BATCH - count)? {
-                batch.others.push(others.code(coder, given.others.get(place), allowance)?);
+                batch.others.push(others.code(coder, batch.logged_at, given.others.get(place), allowance)?);
             }
         }
         Ok(batch)
@@ -85,7 +87,7 @@ fn spend(allowance: &mut usize, count: i64, most: usize) -> Result<usize, Malfor
     Ok(count)
 }
 
-/// Late and pending readings come by the thousand, in order of sensor and time, so they share a model. The other kinds are in postcard.
+/// Late and pending readings come by the thousand, in order of sensor and time, so they share a model. Stamps have one too. The other kinds are in postcard.
 #[derive(Default)]
 struct Others {
     count: Field,
@@ -102,15 +104,24 @@ struct Others {
     is_as_last: [Odds; 2],
     distances: [Integers; 3],
     proofs: Option<Box<ProofCoder>>,
+    /// The first stamp is in postcard, so that nothing changes for records without any.
+    stamps: Option<Box<(Odds, StampCoder)>>,
 }
 
 impl Others {
     fn code(
         &mut self,
         coder: &mut RangeCoder,
+        logged_at: Time,
         given: Option<&Record>,
         allowance: &mut usize,
     ) -> Result<Record, Malformed> {
+        if let Some((is_stamp, stamps)) = self.stamps.as_deref_mut() {
+            let stamp = if let Some(&Record::Stamp(it)) = given { Some(it) } else { None };
+            if is_stamp.code(coder, stamp.is_some()) {
+                return Ok(Record::Stamp(stamps.code(coder, logged_at, stamp.unwrap_or_default())));
+            }
+        }
         let late = match given {
             Some(&Record::Late { reading, before, after }) => Some((reading, before, after)),
             _ => None,
@@ -148,8 +159,10 @@ impl Others {
         }
         bytes.iter_mut().for_each(|byte| *byte = self.bytes.code(coder, (*byte).into()) as u8);
         let record = postcard::from_bytes(&bytes).map_err(|_| Malformed)?;
-        if let Record::Pending { doubt, .. } = record {
-            self.doubt = Some(doubt);
+        match record {
+            Record::Pending { doubt, .. } => self.doubt = Some(doubt),
+            Record::Stamp(_) => self.stamps = Some(Box::default()),
+            _ => {}
         }
         Ok(record)
     }

@@ -139,14 +139,6 @@ impl Strays {
 }
 
 impl Fetcher {
-    /// Whether the hub at one of these links may yet turn out to hold any.
-    pub(crate) fn seeks_strays(&self, mono: Mono, links: &[Conn]) -> bool {
-        let strays = &self.strays;
-        strays.all_ends(mono, links).is_none_or(|ends| !ends.is_empty())
-            || strays.current.is_some()
-            || !strays.found.is_empty()
-    }
-
     /// Takes one step, and returns whether it did.
     pub(super) fn follow_strays(&mut self, log: &dyn Log) -> bool {
         if let Some(fetch) = self.strays.fetch() {

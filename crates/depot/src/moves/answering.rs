@@ -1,6 +1,6 @@
 //! Answers other depots about moved sensors: which readings have counted here, and whether those that they pass on have been taken.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 
 use tiertrack_protocol::message::DepotToHub;
@@ -10,7 +10,7 @@ use tiertrack_protocol::timing::{CHECK_TIMEOUT, RELAY_TIMEOUT};
 use tiertrack_protocol::{Conn, Now};
 use tiertrack_query::{Doubt, Found, Log, Mark, Millis, Reading, Time};
 
-use crate::{Depot, IntakeError, Origin};
+use crate::{Depot, Incoming, IntakeError, Origin};
 
 /// Further questions of each kind go unanswered, and are asked again.
 const MOST_WAITING: usize = 64;
@@ -72,13 +72,9 @@ impl<L: Log> Depot<L> {
                 Ok(())
             }
             Body::Passed(parcel, limits) => self.take_parcel(now, &message, parcel, limits),
-            Body::WantApplied(_) | Body::Revive(_) => Ok(()),
+            Body::Revive(_) => Ok(()),
             Body::CannotRevive => {
                 self.revival.refused_to = self.log.last_time();
-                Ok(())
-            }
-            &Body::Applied(fleet, time) => {
-                self.heard_applied = Some((fleet, time));
                 Ok(())
             }
             Body::Check(_, parcel) => {
@@ -110,25 +106,26 @@ impl<L: Log> Depot<L> {
             return Ok(());
         };
         // It may have yet to hear that a sensor has come, or have heard that it has gone again. The sender keeps those readings.
-        let is_here =
-            |name: &str| self.latest_stay(name).is_some_and(|stay| stay.left.is_none()) && !self.awaits_kept(name);
+        let is_here = |name: &str| self.latest_stay(name).is_some_and(|stay| stay.left.is_none());
         let number = |name: &String| self.numbering.all_of_name(name).last().copied().filter(|_| is_here(name));
         let numbers = Vec::from_iter(parcel.names.iter().map(number));
-        let (mut readings, mut suspect) = (Vec::new(), Vec::new());
-        for &(name, point @ Point { time, value }) in &points {
-            if let Some(sensor) = numbers[name]
-                && !self.has_twin(&parcel.names[name], point)?
-            {
-                let list = if Some(&time) <= limits.get(name) { &mut readings } else { &mut suspect };
-                list.push(Reading { sensor: self.number_at(sensor, time), time, value });
+        let (mut readings, mut suspect, mut stamps) = (Vec::new(), Vec::new(), HashMap::new());
+        for (index, &(name, point @ Point { time, value })) in points.iter().enumerate() {
+            let Some(sensor) = numbers[name] else { continue };
+            let reading = Reading { sensor: self.number_at(sensor, time), time, value };
+            match parcel.stamp_of(index, reading) {
+                Some(stamp) => _ = stamps.insert((reading.sensor, time), stamp),
+                None if self.has_twin(&parcel.names[name], point)? => continue,
+                None => {}
             }
+            if Some(&time) <= limits.get(name) { &mut readings } else { &mut suspect }.push(reading);
         }
         // One that is left pending is taken too. If it turns out to have counted elsewhere, nothing here will remember that.
-        self.take_acknowledged(now, &readings, Origin::Passed)?;
+        self.take_acknowledged(now, &readings, &stamps, Origin::Passed)?;
         if !self.has_room_for_pending(Doubt::Key, suspect.len()) && !suspect.is_empty() {
             return Err(IntakeError::TooManyPending);
         }
-        self.take_acknowledged(now, &suspect, Origin::Suspect)?;
+        self.take_acknowledged(now, &suspect, &stamps, Origin::Suspect)?;
         let outcomes = points.iter().map(|it| if numbers[it.0].is_some() { Outcome::Taken } else { Outcome::Unknown });
         let reply = message.reply(&Vec::from_iter(outcomes));
         let through = self.log.tip().last_logged_at().unwrap_or(-1);
@@ -137,7 +134,8 @@ impl<L: Log> Depot<L> {
     }
 
     /// Returns when to call again. After a rebase, what it had found or taken may no longer be in the log.
-    pub(super) fn answer_if_due(&mut self, mono: Mono) -> Mono {
+    pub(super) fn answer_if_due(&mut self, now: Now) -> Mono {
+        let mono = now.mono;
         let (Answering { checks, unconfirmed, .. }, boot) = (&mut self.answering, self.boot);
         // A gap that is filled ends the session, so a check outlasts that.
         checks.retain(|it| it.boot == boot && mono - it.came_at < RELAY_TIMEOUT);
@@ -148,7 +146,7 @@ impl<L: Log> Depot<L> {
         if let Some(mut check) = next.and_then(|place| self.answering.checks.remove(place)) {
             let has_time = mono - check.came_at < CHECK_TIMEOUT;
             let searched = self
-                .search_on(&mut check, has_time)
+                .search_on(now, &mut check, has_time)
                 .inspect_err(|error| self.note_failure(error, "cannot search the log"));
             if searched.is_ok() && check.outcomes.len() < check.readings.len() && has_time {
                 self.answering.checks.push_back(check);
@@ -168,18 +166,27 @@ impl<L: Log> Depot<L> {
         }
     }
 
-    fn search_on(&mut self, check: &mut Check, may_wait: bool) -> io::Result<()> {
+    fn search_on(&mut self, now: Now, check: &mut Check, may_wait: bool) -> io::Result<()> {
         let Check { question, readings, outcomes, awaits, .. } = check;
         let (Body::Check(_, parcel), Some(&(name, first))) = (&question.body, readings.get(outcomes.len())) else {
             return Ok(());
         };
         let is_near = |it: &&(usize, Point)| it.0 == name && (it.1.time - first.time).abs() <= SEARCHED_AT_ONCE;
-        for (_, point) in readings[outcomes.len()..].iter().take_while(is_near) {
-            if self.has_twin(&parcel.names[name], *point)? {
-                outcomes.push(Outcome::of(point.value, Some(point.value)));
-                continue;
-            }
-            outcomes.push(match self.log.find(self.numbering.all_of_name(&parcel.names[name]), point.time)? {
+        let (sensor, numbers) = (&parcel.names[name], self.numbering.all_of_name(&parcel.names[name]).to_vec());
+        for &(_, point @ Point { time, value }) in readings[outcomes.len()..].iter().take_while(is_near) {
+            let stamp =
+                numbers.last().and_then(|&sensor| parcel.stamp_of(outcomes.len(), Reading { sensor, time, value }));
+            let found = match stamp.map(|stamp| self.find_sending(now, Incoming { sensor, time, value }, stamp)) {
+                Some(Ok(found)) => found,
+                Some(Err(IntakeError::Log(error))) => return Err(error),
+                Some(Err(_)) => break,
+                None if self.has_twin(sensor, point)? => {
+                    outcomes.push(Outcome::Taken);
+                    continue;
+                }
+                None => self.log.find(&numbers, time)?,
+            };
+            outcomes.push(match found {
                 Found::There(logged) => Outcome::of(point.value, Some(logged.value)),
                 Found::Absent => Outcome::Absent,
                 Found::Lacks(gap) if self.fetch_gap(gap) && may_wait => {

@@ -135,8 +135,10 @@ impl<L: Log> Depot<L> {
             if let Some(left) = stay.left.as_ref().filter(|_| self.clock.alone_since().is_none()) {
                 routes.entry(Route::Pass(left.now_at.0)).or_default().push((no, times));
             } else if wait == Wait::MovedHere {
-                // A depot has counted nothing that is dated after the sensor last left it.
-                let mut earlier = Vec::from_iter(stay.earlier.iter().map(|(&depot, &moved_at)| (moved_at, depot)));
+                // A depot has counted nothing that is dated after the sensor last left it, though a repeat may be.
+                let reach = self.pending.reach(no);
+                let mut earlier =
+                    Vec::from_iter(stay.earlier.iter().map(|(&depot, &moved_at)| (moved_at + reach, depot)));
                 earlier.sort_unstable();
                 let mut from = *times.start();
                 for (first, &(moved_at, _)) in earlier.iter().enumerate() {
@@ -158,7 +160,8 @@ impl<L: Log> Depot<L> {
         let parcel = loop {
             let readings =
                 flight.kept.iter().map(|it| (self.name_of(it.sensor), Point { time: it.time, value: it.value }));
-            let parcel = Parcel::pack(&Vec::from_iter(readings));
+            let stamps = flight.kept.iter().map(|it| self.pending.stamp_of(it));
+            let parcel = Parcel::pack(&Vec::from_iter(readings)).with_stamps(stamps);
             if parcel.size() <= most || flight.kept.len() == 1 {
                 break parcel;
             }

@@ -52,12 +52,24 @@ impl<L: Log> Depot<L> {
         if self.releasing.queue_taken.is_some_and(|fleet| fleet < version) && now.mono < until {
             return until;
         }
+        if self.releasing.queue_taken.is_some() && self.dates_for_a_leaver(now) {
+            return now.mono + REDIAL_EVERY;
+        }
         if now.mono >= self.releasing.retry_at && self.session.is_some() && self.check_can_settle().is_ok() {
             let Err(error) = self.log_records(now, vec![Record::Release(version)]) else { return now.mono };
             self.note_failure(&error, "cannot release the sensors that have moved away");
             self.releasing.retry_at = now.mono + 2 * REDIAL_EVERY;
         }
         now.mono + REDIAL_EVERY
+    }
+
+    /// Whether a sensor whose messages have no times is to leave at a time that has yet to come. Until then they belong here.
+    fn dates_for_a_leaver(&self, now: Now) -> bool {
+        let stays = self.numbering.layout.stays.iter();
+        let leaving = stays.filter(|it| it.1.left.as_ref().is_some_and(|left| self.date(now) <= left.moved_at));
+        leaving
+            .map(|(&no, _)| self.name_of(no))
+            .any(|name| self.last_time_of(name).is_some_and(|time| self.was_dated_here(name, time).unwrap_or(true)))
     }
 
     fn named_release(&self, Welcome { cursor, release, .. }: &Welcome) -> Option<CoveredRelease> {

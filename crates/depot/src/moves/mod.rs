@@ -49,7 +49,7 @@ impl<L: Log> Depot<L> {
             let left = stay.left.as_ref().filter(|left| left.version > released);
             left.is_some_and(|left| stay.came < Some(time) && time <= left.moved_at)
         };
-        if matches!(origin, Origin::Broker | Origin::Offered)
+        if matches!(origin, Origin::Broker | Origin::Kept | Origin::Offered)
             && let Some((no, _)) = stays().find(takes_it)
         {
             return Place::Under(no);
@@ -71,7 +71,7 @@ impl<L: Log> Depot<L> {
     /// Returns when to call again.
     pub(crate) fn tend_moves(&mut self, now: Now) -> Mono {
         self.release_if_due(now)
-            .min(self.answer_if_due(now.mono))
+            .min(self.answer_if_due(now))
             .min(self.tend_pending(now))
             .min(self.answer_order_if_due(now))
     }

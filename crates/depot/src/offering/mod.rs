@@ -5,6 +5,8 @@
 //!
 //! Branches come before anything else is logged or sealed, even after a crash, or their log times would be taken. Strays hold nothing up.
 
+mod kept;
+
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -12,9 +14,11 @@ use std::io;
 use tiertrack_protocol::Now;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::CLOCKS_AGREE;
-use tiertrack_query::{Batch, Log, Millis, Reading, Record, Time, runs_of, sensors_in};
+use tiertrack_query::{Batch, Log, Millis, Reading, Record, Stamp, StampFinder, Time, runs_of, sensors_in};
 
+pub use self::kept::KeptReading;
 use super::hearing::changed_periods;
+use super::stamps::Dater;
 use super::standing::Standing;
 use super::{Depot, IntakeError, MOST_PENDING, Origin};
 
@@ -25,6 +29,9 @@ const SLICE: (usize, usize) = (256, 20_000);
 const AT_ONE_TIME: (usize, Millis) = (50_000, 3_600_000);
 /// While a fetch runs, or the disk fails.
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(250);
+
+/// While it waits for the kept messages, which are read a slice after each step.
+const KEPT_SLICES_APART: Duration = Duration::from_millis(1);
 
 /// Batches that are waiting their turn.
 #[derive(Default)]
@@ -39,7 +46,7 @@ pub(super) struct Queue {
     passed_over: Option<(Time, u64)>,
     /// Where these strays parted from the log, until one of them has proved new to it.
     parted_at: Option<Time>,
-    requests: super::requests::Unlogged,
+    stamps: Box<StampFinder>,
 }
 
 #[derive(Clone, Copy)]
@@ -56,15 +63,13 @@ pub(super) struct Offering {
     branch: Option<u64>,
     /// The first log time of each branch that has been looked at.
     starts: BTreeMap<u64, Option<Time>>,
+    /// Only the [kept] messages are left.
+    has_no_branches: bool,
     /// Receipts have had log times up to this, so no new reading may.
     pub promised: Time,
 }
 
 impl Queue {
-    pub fn is_empty(&self) -> bool {
-        self.batches.is_empty()
-    }
-
     pub fn add(&mut self, batches: Vec<Batch>) {
         self.batches.extend(without_resolved(batches));
     }
@@ -92,6 +97,7 @@ impl<L: Log> Depot<L> {
             queue: Queue::default(),
             branch: None,
             starts: BTreeMap::new(),
+            has_no_branches: false,
             promised,
         }));
     }
@@ -101,7 +107,8 @@ impl<L: Log> Depot<L> {
         if (self.log.tip().facts.pending.count() as usize) < MOST_PENDING / 4 {
             self.postponed_branches.clear();
         }
-        if !self.standing.is_offering() && self.log.branches().iter().any(|id| !self.postponed_branches.contains(id)) {
+        let has_branch = self.log.branches().iter().any(|id| !self.postponed_branches.contains(id));
+        if !self.standing.is_offering() && (has_branch || self.has_unread_kept()) {
             self.end_session(mono);
             self.begin_offering(self.sealed);
         }
@@ -171,6 +178,7 @@ impl<L: Log> Depot<L> {
 
     /// Returns whether there is more to do in this step. Once there are no branches left, the offering is over.
     fn take_next_branch(&mut self, now: Now, queue: &mut Queue) -> io::Result<bool> {
+        let has_unread_kept = self.has_unread_kept();
         let Standing::Offering(offering) = &mut self.standing else { return Ok(false) };
         offering.branch.map_or(Ok(()), |done| self.log.mark_offered(done))?;
         offering.branch = None;
@@ -198,6 +206,11 @@ impl<L: Log> Depot<L> {
             self.log.defer_syncs();
             offering.branch = Some(next);
             return Ok(true);
+        }
+        offering.has_no_branches = true;
+        if has_unread_kept {
+            queue.not_before = now.mono + KEPT_SLICES_APART;
+            return Ok(false);
         }
         // After damage, a branch vouches for each log time that it gives back. So no new reading may share one.
         let promised = offering.promised.max(self.log.tip().last_logged_at().unwrap_or(-1));
@@ -235,7 +248,9 @@ impl<L: Log> Depot<L> {
         let own_time = if is_stray { batch.logged_at.min(self.clock.at(now)) } else { batch.logged_at };
         self.save_unsaved_note()?;
         self.log_again(own_time, batch)?;
-        queue.requests.take_from(batch);
+        let stamps = self.stamps_in(batch);
+        self.log_stamps_again(now, own_time, &stamps)?;
+        queue.stamps.take(batch.logged_at, stamps);
         let Some(first) = readings.first() else { return Ok(()) };
 
         let known = self.heard_by(own_time).map_or(0, |heard| heard.sensors);
@@ -250,14 +265,18 @@ impl<L: Log> Depot<L> {
         // Nothing that counts may be in a range that is listed as lost.
         let lost = self.log.tip().facts.lost.iter().filter(|it| it.1 <= self.clock.at(now).max(own_time).max(free));
         let logged_at = lost.fold(logged_at, |at, it| if it.0 <= at { at.max(it.1 + 1) } else { at });
-        self.log_requests_again(logged_at, &mut queue.requests, &readings)?;
         let before = self.log.tip().mark.count;
         let (own, suspect) = readings.split_at(readings.len() - pending(Origin::Suspect).count());
         let (credible, ahead) = own.split_at(own.len() - pending(Origin::Ahead).count());
-        self.offer(now, Origin::Checked, Some(logged_at), &checked)?;
-        self.offer(now, Origin::Offered, Some(logged_at), &credible[checked.len()..])?;
-        self.offer(now, Origin::Ahead, Some(logged_at), ahead)?;
-        self.offer(now, Origin::Suspect, Some(logged_at), suspect)?;
+        let parts = [
+            (Origin::Checked, &checked[..]),
+            (Origin::Offered, &credible[checked.len()..]),
+            (Origin::Ahead, ahead),
+            (Origin::Suspect, suspect),
+        ];
+        for (origin, some) in parts {
+            self.offer_stamped(now, origin, Some(logged_at), some, &mut |it| queue.stamps.of(it))?;
+        }
         let added = (self.log.tip().mark.count - before) as usize;
         let facts = &self.log.tip().facts;
         // A disk that fits the cursor, and yet never had what its depot went on to report, is an old image.
@@ -272,6 +291,21 @@ impl<L: Log> Depot<L> {
             self.inherited = if is_stray { self.inherited } else { self.inherited.max(logged_at) };
             let new = Moved { to: logged_at, readings: 0, first: first.time };
             queue.moved.insert(queue.moved.filter(|moved| moved.to == logged_at).unwrap_or(new)).readings += added;
+        }
+        Ok(())
+    }
+
+    /// Logs those that are news, and have no reading to go with: a key's alone, and those of duplicates.
+    fn log_stamps_again(&mut self, now: Now, time: Time, stamps: &[Stamp]) -> Result<(), IntakeError> {
+        if stamps.is_empty() {
+            return Ok(());
+        }
+        self.follow_pending()?;
+        self.search_for_stamped(now, stamps.iter().copied())?;
+        let news = Dater::new(self, now).news_among(stamps)?;
+        if !news.is_empty() {
+            let (logged_at, others) = (time.max(self.first_free_time()), news.into_iter().map(Record::Stamp).collect());
+            self.log.append_batch(Batch { logged_at, boot: self.boot, readings: Vec::new(), others })?;
         }
         Ok(())
     }

@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::{ControlFlow, Range, RangeInclusive};
 
-use tiertrack_query::{Batch, Doubt, Gap, Log, PendingSpans, Record, Resolved, SensorNo, Time};
+use tiertrack_query::{
+    Batch, Doubt, Gap, Log, Millis, PendingSpans, Record, Resolved, SensorNo, Stamp, StampFinder, Time,
+};
 
 /// A pending reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +32,8 @@ pub struct PendingIndex {
     kept: BTreeSet<Kept>,
     /// Those that may be a thief's. They wait for an operator, and stand in no other reading's way.
     suspect: BTreeSet<Kept>,
+    /// Those of any that have one.
+    stamps: BTreeMap<Kept, Stamp>,
     /// `None` until it has read a log, and after a failure.
     seen: Option<Seen>,
 }
@@ -58,7 +62,7 @@ impl PendingIndex {
             Some(seen) if seen.spans == *spans && tip.facts.last_at < Some(seen.last_time) => {}
             Some(seen) => self.read(log, seen.last_time..=last_time, seen.records)?,
             None => {
-                (self.kept, self.suspect) = Default::default();
+                (self.kept, self.suspect, self.stamps) = Default::default();
                 spans.to_read().into_iter().try_for_each(|(from, to)| self.read(log, from..=to, 0))?;
             }
         }
@@ -68,33 +72,38 @@ impl PendingIndex {
 
     /// Takes in the batches of these log times, but for the log's first `skip` records.
     fn read(&mut self, log: &dyn Log, times: RangeInclusive<Time>, skip: u64) -> io::Result<()> {
+        let mut finder = StampFinder::default();
         log.batches(times.start() - 1, *times.end(), &mut |before, batch| {
+            finder.take(batch.logged_at, batch.stamps());
             if before.count >= skip {
-                self.take(batch, log.tip().facts.pending.may_hold(batch.logged_at));
+                self.take(batch, &mut finder, log.tip().facts.pending.may_hold(batch.logged_at));
             }
             ControlFlow::Continue(())
         })
     }
 
-    fn take(&mut self, batch: &Batch, may_be_pending: bool) {
+    fn take(&mut self, batch: &Batch, finder: &mut StampFinder, may_be_pending: bool) {
         for record in &batch.others {
             match *record {
                 Record::Pending { reading, doubt } if may_be_pending => {
                     let (sensor, time, value) = (reading.sensor, reading.time, reading.value);
                     let set = if doubt == Doubt::Key { &mut self.suspect } else { &mut self.kept };
-                    set.insert(Kept {
+                    let kept = Kept {
                         sensor,
                         time,
                         kept_at: batch.logged_at,
                         value,
                         was_ahead: doubt.is_of_clock(),
                         was_refuted: doubt == Doubt::Step,
-                    });
+                    };
+                    set.insert(kept);
+                    self.stamps.extend(finder.of(reading).map(|stamp| (kept, stamp)));
                 }
                 Record::Resolved(it) => {
                     for set in [&mut self.kept, &mut self.suspect] {
                         let range = bounds(it.sensor, it.first..=it.last);
-                        set.extract_if(range, |kept| kept.kept_at == it.kept_at).for_each(drop);
+                        set.extract_if(range, |kept| kept.kept_at == it.kept_at)
+                            .for_each(|it| _ = self.stamps.remove(&it));
                     }
                 }
                 _ => {}
@@ -104,6 +113,16 @@ impl PendingIndex {
 
     pub fn has(&self, kept: &Kept) -> bool {
         self.kept.contains(kept) || self.suspect.contains(kept)
+    }
+
+    pub fn stamp_of(&self, kept: &Kept) -> Option<Stamp> {
+        self.stamps.get(kept).copied()
+    }
+
+    /// That of a sensor's stamps, as far as its first and last show. Any between become those in turn.
+    pub fn reach(&self, sensor: SensorNo) -> Millis {
+        let mut own = self.stamps.range(bounds(sensor, Time::MIN..=Time::MAX)).map(|it| it.1.reach());
+        own.next().max(own.next_back()).unwrap_or(0)
     }
 
     /// The suspect ones too.

@@ -3,6 +3,7 @@
 //! What one waits for is worked out afresh each time, and not read from its record: a reading that a hole held back may meet a move next.
 //! No clock rejects one: every node's may be wrong together, and its sender was told that it is kept.
 
+use std::collections::HashMap;
 use std::io;
 use std::ops::{Bound, RangeInclusive};
 
@@ -10,7 +11,7 @@ use tiertrack_protocol::Now;
 use tiertrack_protocol::pending::Wait;
 use tiertrack_protocol::rejections::Reason;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_query::{Batch, Found, Log, Reading, Record, SensorNo, Time};
+use tiertrack_query::{Batch, Gap, Log, Reading, Record, SensorNo, Stamp, Time};
 
 use super::index::{Kept, Position};
 use crate::{Depot, Incoming, IntakeError, Origin};
@@ -123,11 +124,10 @@ impl<L: Log> Depot<L> {
 
     /// For each sensor that has pending readings, in order, the ranges of their times that wait for one thing.
     pub(crate) fn all_waits(&self, now: Now) -> impl Iterator<Item = (SensorNo, Wait, RangeInclusive<Time>)> {
-        let (can_judge_to, newest_in_gap) =
-            (self.can_judge_to(now), self.log.gaps().iter().map(|gap| gap.newest).max().unwrap_or(-1));
+        let (can_judge_to, gaps) = (self.can_judge_to(now), self.log.gaps());
         let ranges = self.pending.sensors().flat_map(move |no| {
             let mut after = -1;
-            self.waits(no, can_judge_to, newest_in_gap).map(|(wait, to)| {
+            self.waits(no, can_judge_to, &gaps).map(|(wait, to)| {
                 let from = after + 1;
                 after = to.clamp(after, Time::MAX - 1);
                 (no, wait, from..=after)
@@ -137,14 +137,15 @@ impl<L: Log> Depot<L> {
     }
 
     /// A sensor's reading waits for the first of these whose time it is not past.
-    fn waits(&self, no: SensorNo, can_judge_to: Time, newest_in_gap: Time) -> [(Wait, Time); 6] {
-        let stay = self.latest_stay(self.name_of(no));
+    fn waits(&self, no: SensorNo, can_judge_to: Time, gaps: &[Gap]) -> [(Wait, Time); 6] {
+        let (stay, reach) = (self.latest_stay(self.name_of(no)), self.pending.reach(no));
+        let newest_in_gap = gaps.iter().map(|&gap| self.reach_of_gap(gap, reach)).max().unwrap_or(-1);
         let retired_at = self
             .retired_at(self.numbering.relabels.last(no))
             .filter(|_| self.numbering.working(self.name_of(no)).is_none());
         [
             (Wait::MovedAway, if stay.is_some_and(|it| it.left.is_some()) { can_judge_to } else { -1 }),
-            (Wait::MovedHere, stay.and_then(|it| it.came).unwrap_or(-1).min(can_judge_to)),
+            (Wait::MovedHere, stay.and_then(|it| it.came).map_or(-1, |came| came + reach).min(can_judge_to)),
             (Wait::Hole, newest_in_gap.min(can_judge_to)),
             (Wait::Judging, retired_at.map_or(can_judge_to, |at| at.min(can_judge_to))),
             (Wait::Retired, can_judge_to),
@@ -158,7 +159,8 @@ impl<L: Log> Depot<L> {
         let kept = Vec::from_iter(kept.iter().copied().filter(|it| self.pending.has(it)));
         let readings =
             Vec::from_iter(kept.iter().map(|&Kept { sensor, time, value, .. }| Reading { sensor, time, value }));
-        let are_judged = self.take_acknowledged(now, &readings, origin)?;
+        let stamps = kept.iter().filter_map(|it| Some(((it.sensor, it.time), self.pending.stamp_of(it)?)));
+        let are_judged = self.take_acknowledged(now, &readings, &stamps.collect(), origin)?;
         // One that is suspect no more has been kept anew, if it is still in some other doubt.
         let is_cleared = |kept| origin != Origin::Suspect && self.pending.suspect().contains(&kept);
         let judged =
@@ -171,22 +173,18 @@ impl<L: Log> Depot<L> {
         &mut self,
         now: Now,
         readings: &[Reading],
+        stamps: &HashMap<(SensorNo, Time), Stamp>,
         origin: Origin,
     ) -> Result<Vec<bool>, IntakeError> {
         let mut are_judged = Vec::with_capacity(readings.len());
         for some in readings.chunks(AT_ONCE) {
-            let receipt = self.offer(now, origin, None, some)?;
+            let receipt =
+                self.offer_stamped(now, origin, None, some, &mut |it| stamps.get(&(it.sensor, it.time)).copied())?;
             // No report can end inside a log time, and each of these may be in windows of its own.
             self.sealed = self.sealed.max(receipt.logged_at.unwrap_or(-1));
-            for (index, reading) in some.iter().enumerate() {
-                let numbers = self.numbering.all_of_name(self.name_of(reading.sensor));
-                let is_rejected = receipt.rejected.binary_search_by_key(&index, |it| it.0).is_ok();
-                are_judged.push(
-                    receipt.pending == 0
-                        || is_rejected
-                        || matches!(self.log.find(numbers, reading.time)?, Found::There(_)),
-                );
-            }
+            let first = are_judged.len();
+            are_judged.resize(first + some.len(), true);
+            receipt.pending_items.into_iter().for_each(|index| are_judged[first + index] = false);
         }
         Ok(are_judged)
     }

@@ -29,6 +29,8 @@ pub enum Origin {
     Gateway,
     /// Its publisher cannot be told.
     Broker,
+    /// The inbox. Its message was acknowledged before the depot heard of its sensor.
+    Kept,
     /// An operator, from the dump of a log that had acknowledged it. There is nowhere else to send it.
     Rescued,
     /// This depot, which acknowledged it earlier.

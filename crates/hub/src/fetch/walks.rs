@@ -165,6 +165,7 @@ fn only(sensors: &[SensorNo], mut batch: Batch) -> Batch {
     batch.readings.shrink_to_fit();
     batch.others.retain(|record| match record {
         Record::Late { reading, .. } | Record::Pending { reading, .. } => sensors.contains(&reading.sensor),
+        Record::Stamp(stamp) => sensors.iter().any(|no| (stamp.sensors.0..=stamp.sensors.1).contains(no)),
         Record::Resolved(resolved) => sensors.contains(&resolved.sensor),
         _ => false,
     });

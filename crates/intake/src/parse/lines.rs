@@ -14,39 +14,30 @@ use std::sync::Arc;
 use influxdb_line_protocol::{FieldValue, ParsedLine, parse_lines};
 use tiertrack_depot::Incoming;
 use tiertrack_mapping::{Place, unmarked};
-use tiertrack_query::{MAX_NAME, Time};
+use tiertrack_query::Time;
 
 use super::series::{Origin, Origins, Series, SeriesKey};
-use super::{BadBody, Batch, Dating, Flaw, Precision, decimal, excerpt};
-use crate::kept::{Part, Stranger};
+use super::{BadBody, Batch, Dating, Flaw, Line, Precision, decimal, excerpt};
 use crate::vocabulary::Vocabulary;
 
 /// The field that holds a line's reading, where it has several.
 pub(super) const VALUE: &str = "value";
 /// The library holds all of a line's tags and fields at once, so the length of a line bounds its memory.
 const MAX_LINE: usize = 64 << 10;
-/// Each has a copy of its series, so they can take far more room than the body. This is about 50,000.
-const MOST_STRANGERS_BYTES: usize = 8 << 20;
-/// For the lines in which something is passed over, and as much again for those that may turn out to be unused.
-const MOST_PARTS_BYTES: usize = 8 << 20;
 
-/// A line with no timestamp has the time `now` until [`Batch::date`] gives it one of its own.
+/// A line with no timestamp has the time `now` until the depot gives it one of its own.
 pub fn line_protocol(body: &[u8], precision: Precision, now: Time, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
+    unmarked_lines(&unmarked(body), precision, now, vocabulary)
+}
+
+/// The same for a body that has no byte order mark.
+pub fn unmarked_lines(body: &[u8], precision: Precision, now: Time, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
     let (batch, origins) = Default::default();
-    let mut writer = Writer {
-        batch,
-        vocabulary,
-        origins,
-        precision,
-        now,
-        time: Ok(now),
-        dating: Dating::OnArrival,
-        strangers_bytes: 0,
-        parts_bytes: [0; 2],
+    let mut writer = Writer { batch, vocabulary, origins, precision, now, time: Ok(now), dating: Dating::OnArrival };
+    let mut take = |line: &[u8], parsed: Parsed| {
+        writer.take((line.as_ptr().addr() - body.as_ptr().addr(), line), blame_carriage_return(line, parsed))
     };
-    let mut take = |line: &[u8], parsed: Parsed| writer.take(line, blame_carriage_return(line, parsed));
-    let body = unmarked(body);
-    let mut rest = &*body;
+    let mut rest = body;
     while !rest.is_empty() {
         let (text, garbled);
         (text, garbled, rest) = split_at_garbled_line(rest);
@@ -138,53 +129,42 @@ pub(super) struct Writer<'a> {
     /// Of the line that is being read.
     time: Result<Time, Flaw>,
     dating: Dating,
-    strangers_bytes: usize,
-    parts_bytes: [usize; 2],
 }
 
 impl Writer<'_> {
-    fn take(&mut self, text: &[u8], parsed: Parsed) -> Result<(), BadBody> {
+    /// The line's text is with where that starts in the body.
+    fn take(&mut self, (start, text): (usize, &[u8]), parsed: Parsed) -> Result<(), BadBody> {
+        let (first, passed_before) = (self.batch.items.len(), self.batch.passed_over.count);
         match parsed {
-            Some(Ok(line)) => {
-                let (first, passed_over) = (self.batch.items.len(), self.batch.passed_over);
-                let is_tagged = self.read(&line)?;
-                let has_rest = self.batch.passed_over > passed_over;
-                let is_rejected = matches!(self.batch.items[first..], [Err(Flaw::Fields)]);
-                if (is_tagged || has_rest) && !is_rejected {
-                    self.keep_line(text, first, has_rest);
-                }
-            }
+            Some(Ok(line)) => self.read(&line)?,
             Some(Err(flaw)) => self.batch.push(Err(flaw))?,
-            None => {}
+            None => return Ok(()),
         }
         self.batch.attribute(|| excerpt(text));
+        let Batch { items, lines, passed_over, .. } = &mut self.batch;
+        // Its sender is told if it is rejected for its fields.
+        let has_rest = passed_over.count > passed_before && !matches!(items[first..], [Err(Flaw::Fields)]);
+        if let (true, Ok(time)) = (has_rest, self.time) {
+            passed_over.note_time((self.dating == Dating::Stated).then_some(time));
+        }
+        let line = Line { bytes: start as u32..(start + text.len()) as u32, items_end: items.len() as u32, has_rest };
+        let before_last = lines.len().checked_sub(2).map_or(0, |no| lines[no].items_end);
+        // Nothing else bounds how many lines have no items.
+        match lines.last_mut().filter(|_| before_last == line.items_end) {
+            Some(last) => (last.bytes.end, last.has_rest) = (line.bytes.end, last.has_rest || has_rest),
+            None => lines.push(line),
+        }
         Ok(())
     }
 
-    fn keep_line(&mut self, text: &[u8], first: usize, has_rest: bool) {
-        let (strangers, bytes) =
-            (std::mem::take(&mut self.batch.strangers), &mut self.parts_bytes[usize::from(has_rest)]);
-        if *bytes < MOST_PARTS_BYTES {
-            let mut part = Part::new(text, (&self.batch, first), Vec::new(), has_rest);
-            *bytes += part.bytes();
-            part.strangers = strangers;
-            self.batch.parts.push(part);
-        } else if has_rest {
-            self.batch.lacks_strangers = true;
-        } else {
-            self.batch.lacks_parts_from.get_or_insert(first);
-        }
-    }
-
-    /// Returns whether a tag or a mapping named its sensors.
-    fn read(&mut self, line: &ParsedLine) -> Result<bool, BadBody> {
+    fn read(&mut self, line: &ParsedLine) -> Result<(), BadBody> {
         (self.time, self.dating) = match line.timestamp.map(|stamp| (stamp, self.precision.better_for(stamp))) {
             None => (Ok(self.now), Dating::OnArrival),
             Some((stamp, None)) => (Ok(self.precision.to_millis(stamp)), Dating::Stated),
             Some((_, Some(unit))) => (Err(Flaw::Precision(unit)), Dating::Stated),
         };
         if self.read_by_tags(line)? {
-            return Ok(true);
+            return Ok(());
         }
         let vocabulary = self.vocabulary;
         let is_meant = |key: &str| key == VALUE || vocabulary.is_or_was_sensor(key);
@@ -194,27 +174,11 @@ impl Writer<'_> {
             let origin = || Origin::plain(Series { key: series.clone(), field: key.to_string() });
             match key.as_str() {
                 VALUE => self.push(&line.series.measurement, Place::of_field(key), value(field), origin)?,
-                key if has_reading && !is_meant(key) => {
-                    self.batch.note_extra(key);
-                    self.keep(key, value(field), origin);
-                }
+                key if has_reading && !is_meant(key) => self.batch.note_extra(key),
                 key => self.push(key, Place::of_field(key), value(field), origin)?,
             }
         }
-        Ok(false)
-    }
-
-    /// Adds a field of the line that is being read, which would be a reading if the depot had its sensor.
-    pub fn keep(&mut self, sensor: &str, value: Result<i64, Flaw>, origin: impl FnOnce() -> Origin) {
-        let (Ok(value), Ok(time)) = (value, self.time) else { return };
-        if self.strangers_bytes >= MOST_STRANGERS_BYTES {
-            self.batch.lacks_strangers = true;
-        } else if let Some(origin) = Some(origin()).filter(|it| !it.is_too_long() && sensor.len() <= MAX_NAME) {
-            let mut stranger = Stranger::new(Incoming { sensor, time, value }, self.dating);
-            stranger.line = Some(origin.line());
-            self.strangers_bytes += stranger.bytes();
-            self.batch.strangers.push(stranger);
-        }
+        Ok(())
     }
 
     /// Adds a reading of the line that is being read.
@@ -278,18 +242,6 @@ mod tests {
         let expected = [("a/humidity", 55), ("a", 4), ("b/temperature", 5), ("a/battery", 90)];
         assert_eq!(items(&batch), expected.map(|(sensor, value)| Ok((sensor, 7, value * 1000))));
         assert_eq!(Vec::from_iter(batch.extras), ["a/rssi", "b/pressure"]);
-    }
-
-    #[test]
-    fn lines_of_one_sensor_without_timestamps_are_each_given_a_time_of_their_own() {
-        let body = b"door value=1
-door value=1
-gate value=1
-door value=0
-probe value=4 7000000";
-        let mut batch = line_protocol(body, Precision::Ns, 50, &with("")).unwrap();
-        batch.date(55, |name| (name == "gate").then_some(55));
-        assert_eq!(Vec::from_iter(batch.iter().flatten().map(|reading| reading.time)), [55, 56, 56, 57, 7]);
     }
 
     #[test]

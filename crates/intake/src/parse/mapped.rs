@@ -4,8 +4,7 @@ use tiertrack_depot::Incoming;
 use tiertrack_mapping::{Captures, Extracted, Mapping, Site};
 use tiertrack_query::Time;
 
-use super::{BadBody, Batch, Dating, Flaw, decimal, excerpt, origin_of};
-use crate::kept::{Part, Stranger};
+use super::{BadBody, Batch, Dating, Flaw, decimal, excerpt};
 use crate::vocabulary::Vocabulary;
 
 /// `is_sensor` says whether a field that need not be a sensor's is to be read, at that time or none.
@@ -31,8 +30,8 @@ pub fn mapped(
             Err(bad) => batch.push(Err(Flaw::from(*bad)))?,
         }
     }
-    let stranger = |it: &Extracted| Some(Stranger::new(incoming(it).ok()?, dating(it)).in_frame(it.frame));
-    batch.strangers = extraction.strangers.iter().filter_map(stranger).collect();
+    extraction.strangers.iter().for_each(|it| batch.passed_over.note_time(it.time));
+    batch.passed_over.count += extraction.strangers.len();
     batch.attribute(|| excerpt(message));
     Ok(batch)
 }
@@ -53,40 +52,5 @@ impl Batch {
     /// Whether the mapping found no value in the message, so that it may be read in another way.
     pub fn has_found_nothing(&self) -> bool {
         self.iter().all(|item| matches!(item, Err(Flaw::Mapped(bad)) if bad.is_of_shape()))
-    }
-
-    /// Its own readings, in the form in which they can be kept.
-    pub fn as_strangers(&self) -> impl Iterator<Item = Stranger> {
-        self.items.iter().flatten().map(|item| {
-            let mut stranger = Stranger::new(self.incoming(item), item.dating).in_frame(item.frame);
-            stranger.line = item.origin.map(|no| self.origins[no as usize].line());
-            stranger
-        })
-    }
-
-    /// The one message that it was read from, with its strangers.
-    pub fn take_part(&mut self, message: &[u8]) -> Part {
-        let strangers = std::mem::take(&mut self.strangers);
-        Part::new(message, (self, 0), strangers, self.passed_over > 0)
-    }
-
-    /// Adds one that was kept. If it came without a time, it has been given one for good.
-    pub fn push_stranger(&mut self, stranger: &Stranger, vocabulary: &Vocabulary) -> Result<(), BadBody> {
-        let origin = match stranger.line.as_ref().map(|line| origin_of(line, &stranger.sensor, vocabulary)) {
-            // The fleet that has its sensor reads that line otherwise.
-            Some(None) => {
-                self.note_extra(&stranger.sensor);
-                return Ok(());
-            }
-            origin => origin.flatten().map(|origin| {
-                self.origins.push(origin.into());
-                self.origins.len() as u32 - 1
-            }),
-        };
-        let dating = if stranger.is_undated() { Dating::Stated } else { stranger.dating };
-        self.push_as(Ok(Incoming { sensor: &stranger.sensor, time: stranger.time, value: stranger.value }), dating)?;
-        self.frame_last(stranger.frame);
-        self.items.last_mut().into_iter().flatten().for_each(|item| item.origin = origin);
-        Ok(())
     }
 }

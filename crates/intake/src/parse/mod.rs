@@ -12,25 +12,23 @@ mod published;
 mod series;
 mod tagged;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 pub use decimal::Thousandths;
 pub use json::{json, json_with_optional_times};
+pub(crate) use lines::unmarked_lines;
 pub use lines::{line_protocol, origin_of};
 pub use mapped::mapped;
 pub use precision::Precision;
 pub use published::Published;
 pub use series::{Naming, Origin, Series, SeriesKey, line_of};
+pub use tiertrack_depot::Dating;
 use tiertrack_depot::{Incoming, Malformed};
 use tiertrack_mapping::{BadReading, Place, Unusable};
-use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{MAX_BATCH, MAX_NAME, Time};
-
-use crate::kept::{Part, Stranger};
-use crate::vocabulary::Vocabulary;
 
 /// A batch remembers the names of this many fields that are not sensors.
 const MOST_EXTRAS: usize = 64;
@@ -77,6 +75,8 @@ pub enum BadBody {
     Text(#[from] std::str::Utf8Error),
     #[error("a batch holds at most {MAX_BATCH} readings; split it")]
     TooMany,
+    #[error("this depot has no mapping of that name with `webhook = true`")]
+    NoWebhook,
     #[error(transparent)]
     Unmappable(#[from] Unusable),
 }
@@ -86,21 +86,37 @@ pub fn excerpt(message: &[u8]) -> String {
     String::from_utf8_lossy(&message[..message.len().min(200)]).into_owned()
 }
 
-/// How far a reading's time is its sender's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub enum Dating {
-    Stated,
-    /// The sender may have given the same time to another value before it.
-    Repeatable,
-    /// It came without a time, so [`Batch::date`] gives it one.
-    OnArrival,
+/// What came beside the readings, and was passed over.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PassedOver {
+    pub count: usize,
+    /// The first and the last time that it states, as far as it would be readings if their sensors had been put here.
+    pub times: Option<(Time, Time)>,
+    pub has_undated: bool,
 }
 
-/// What tells a request that is sent again from a new one: hashes of its `Idempotency-Key` and of its body.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RequestKey {
-    pub key: u128,
-    pub body: u64,
+impl PassedOver {
+    fn note_time(&mut self, time: Option<Time>) {
+        self.has_undated |= time.is_none();
+        self.times =
+            time.map(|it| self.times.map_or((it, it), |(first, last)| (first.min(it), last.max(it)))).or(self.times);
+    }
+}
+
+/// One line of line protocol, or several together that have no items.
+#[derive(Clone)]
+pub(crate) struct Line {
+    /// Where it is in the body, and where its items end in the batch.
+    bytes: Range<u32>,
+    items_end: u32,
+    /// Something in it was passed over.
+    pub has_rest: bool,
+}
+
+impl Line {
+    pub fn text(&self) -> Range<usize> {
+        self.bytes.start as usize..self.bytes.end as usize
+    }
 }
 
 #[derive(Clone)]
@@ -109,20 +125,12 @@ struct Item {
     time: Time,
     value: i64,
     dating: Dating,
-    /// It has been given its time for good.
-    is_fixed: bool,
     /// Its line's place in [`Batch::origins`], if it came as a line, for a sensor that the depot has had.
     origin: Option<u32>,
     /// The LoRaWAN frame that it came in.
     frame: Option<NonZeroU64>,
     /// Where its value was in its message or line, unless that was the depot's own JSON.
     place: Option<Place>,
-}
-
-impl Item {
-    fn is_undated(&self) -> bool {
-        self.dating == Dating::OnArrival
-    }
 }
 
 /// Readings in order, some perhaps flawed. It owns its data, so it can cross threads.
@@ -132,31 +140,13 @@ pub struct Batch {
     items: Vec<Result<Item, Flaw>>,
     /// What came beside the readings and was passed over, such as a field `battery` that names no sensor.
     pub extras: BTreeSet<String>,
-    /// Those of them that would be readings, if their sensors had been put here.
-    pub strangers: Vec<Stranger>,
-    /// What it was read from, as far as another fleet may read more in that. A part takes over its strangers.
-    pub parts: Vec<Part>,
-    /// It had no room for all the parts that are worth keeping.
-    pub lacks_strangers: bool,
-    /// The first item of a line that it had no room for, and that is worth keeping only if an item of it is unused.
-    pub lacks_parts_from: Option<usize>,
-    /// Tells whoever has handed it over which items were [removed](Batch::remove) as unused.
-    pub removed: Arc<OnceLock<Vec<usize>>>,
-    /// A stranger in it has no time.
-    pub may_keep_undated: bool,
-    /// Its readings were acknowledged before the depot heard of their sensors.
-    pub was_kept: bool,
-    /// What it was read with, if its sender keeps each reading of a sensor that this lacks and that intake rejects.
-    pub read_with: Option<Arc<Vocabulary>>,
-    /// How often something was passed over.
-    passed_over: usize,
-    /// If it is too wide, the rest is left for its sender to offer again, and is not rejected.
-    pub is_divisible: bool,
-    /// Unless it is a gateway's.
-    pub brought_by: Option<tiertrack_depot::Origin>,
-    pub key: Option<RequestKey>,
+    pub(crate) passed_over: PassedOver,
+    /// Those that it was read from, if it came as line protocol.
+    lines: Vec<Line>,
+    /// Some reading is a frame's, or has no time of its own that is sure to stand.
+    pub(crate) is_unusual: bool,
     /// A mapping found its times, and may find others once it has been edited.
-    pub is_mapped: bool,
+    pub(crate) is_mapped: bool,
     origins: Vec<Arc<Origin>>,
     flaws: usize,
     /// Of the first flawed items, in order.
@@ -168,11 +158,21 @@ impl Batch {
         self.items.iter().map(|item| item.as_ref().map(|item| self.incoming(item)).map_err(|flaw| *flaw))
     }
 
-    /// The readings from this index on, with their indexes.
-    pub fn readings_from(&self, first: usize) -> impl Iterator<Item = (usize, Incoming<'_>)> {
-        (first..)
-            .zip(&self.items[first..])
-            .filter_map(|(index, item)| Some((index, self.incoming(item.as_ref().ok()?))))
+    /// With their indexes.
+    pub fn readings(&self) -> impl Iterator<Item = (usize, Incoming<'_>)> {
+        (0..self.items.len()).filter_map(|index| Some((index, self.reading(index)?)))
+    }
+
+    pub fn reading(&self, index: usize) -> Option<Incoming<'_>> {
+        self.items[index].as_ref().ok().map(|item| self.incoming(item))
+    }
+
+    /// Each with the indexes of its items.
+    pub(crate) fn lines(&self) -> impl Iterator<Item = (&Line, Range<usize>)> {
+        let mut start = 0;
+        self.lines
+            .iter()
+            .map(move |it| (it, std::mem::replace(&mut start, it.items_end as usize)..it.items_end as usize))
     }
 
     /// As the depot takes them.
@@ -188,12 +188,14 @@ impl Batch {
         other.extras.iter().for_each(|name| self.note_extra(name));
         for (index, item) in other.iter().enumerate() {
             self.push_as(item, other.dating(index))?;
-            self.frame_last(other.items[index].as_ref().ok().and_then(|item| item.frame));
+            self.frame_last(other.frame_of(index).and_then(NonZeroU64::new));
+            other.place_of(index).into_iter().for_each(|place| self.place_last(place));
         }
         Ok(())
     }
 
     fn frame_last(&mut self, frame: Option<NonZeroU64>) {
+        self.is_unusual |= frame.is_some();
         self.items.last_mut().into_iter().flatten().for_each(|item| item.frame = frame);
     }
 
@@ -205,10 +207,9 @@ impl Batch {
         self.items[index].as_ref().ok()?.place
     }
 
-    /// The readings of LoRaWAN frames, with their indexes.
-    pub fn framed(&self) -> impl Iterator<Item = (usize, Incoming<'_>, u64)> {
-        let items = self.items.iter().enumerate().filter_map(|(index, item)| Some((index, item.as_ref().ok()?)));
-        items.filter_map(|(index, item)| item.frame.map(|frame| (index, self.incoming(item), frame.get())))
+    /// The LoRaWAN frame that an item came in.
+    pub(crate) fn frame_of(&self, index: usize) -> Option<u64> {
+        self.items[index].as_ref().ok()?.frame.map(NonZeroU64::get)
     }
 
     /// Says what the items since the last call were parsed from.
@@ -218,11 +219,9 @@ impl Batch {
 
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
-        let strangers =
-            self.strangers.iter().map(Stranger::bytes).chain(self.parts.iter().map(Part::bytes)).sum::<usize>();
         self.names.len()
             + size_of_val(self.items.as_slice())
-            + strangers
+            + size_of_val(self.lines.as_slice())
             + self.origins.iter().map(|it| it.bytes()).sum::<usize>()
     }
 
@@ -234,29 +233,22 @@ impl Batch {
         if self.items.len() == MAX_BATCH {
             return Err(BadBody::TooMany);
         }
+        self.is_unusual |= dating != Dating::Stated;
         self.flaws += usize::from(item.is_err());
         self.items.push(item.map(|Incoming { sensor, time, value }| {
             let start = self.names.len();
             // One long name can stand for thousands of readings. What is kept of it is still too long to be any sensor's.
             self.names.push_str(&sensor[..sensor.ceil_char_boundary(MAX_NAME + 1)]);
             let sensor = start..self.names.len();
-            Item { sensor, time, value, dating, is_fixed: false, origin: None, frame: None, place: None }
+            Item { sensor, time, value, dating, origin: None, frame: None, place: None }
         }));
         Ok(())
     }
 
     /// Drops the items at these indexes, which are in order and are all readings.
     pub fn remove(&mut self, indexes: &[usize]) {
-        self.removed.get_or_init(|| indexes.to_vec());
         let mut index = 0..;
         self.items.retain(|_| index.next().is_some_and(|index| indexes.binary_search(&index).is_err()));
-    }
-
-    /// What is left without the first `count` items.
-    pub fn after(mut self, count: usize) -> Batch {
-        let flaws = self.items.drain(..count).filter(Result::is_err).count();
-        self.excerpts.drain(..flaws.min(self.excerpts.len()));
-        Batch { flaws: self.flaws - flaws, extras: BTreeSet::new(), ..self }
     }
 
     pub fn is_undated(&self, index: usize) -> bool {
@@ -267,24 +259,13 @@ impl Batch {
         self.items[index].as_ref().map_or(Dating::Stated, |item| item.dating)
     }
 
-    /// The readings whose times the depot may choose, with their indexes.
-    pub fn movable(&self) -> impl Iterator<Item = (usize, Incoming<'_>)> {
-        let movable = self.items.iter().enumerate().filter(|(index, _)| self.dating(*index) != Dating::Stated);
-        movable.filter_map(|(index, item)| Some((index, self.incoming(item.as_ref().ok()?))))
-    }
-
     /// Whether the depot chooses the time of any of its readings.
     pub fn may_be_redated(&self) -> bool {
-        self.movable().next().is_some()
-    }
-
-    /// Whether it would count once if it came twice.
-    pub fn may_be_sent_again(&self) -> bool {
-        self.key.is_some() || !self.may_be_redated()
+        self.is_unusual && self.items.iter().flatten().any(|item| item.dating != Dating::Stated)
     }
 
     /// The readings that came as lines, with their indexes.
-    pub fn tagged(&self) -> impl Iterator<Item = (usize, Incoming<'_>, &Origin)> {
+    pub fn tagged(&self) -> impl Iterator<Item = (usize, Incoming<'_>, &Origin)> + Clone {
         self.items.iter().enumerate().filter_map(|(index, item)| {
             let item = item.as_ref().ok()?;
             Some((index, self.incoming(item), &*self.origins[item.origin? as usize]))
@@ -295,37 +276,12 @@ impl Batch {
         Incoming { sensor: &self.names[sensor.clone()], time: *time, value: *value }
     }
 
-    /// Gives the time `now` to each reading that came without one. A broker hands over its backlog in a burst, so where
-    /// that would not be after the sensor's reading before, it is one millisecond after that instead.
-    pub fn date(&mut self, now: Time, last_logged: impl Fn(&str) -> Option<Time>) {
-        if !self.items.iter().flatten().any(Item::is_undated) {
-            return;
-        }
-        let mut lasts = HashMap::new();
-        let may_be_logged = |item: &Item| item.is_undated() || item.time < now + READING_AHEAD;
-        for item in self.items.iter_mut().flatten().filter(|item| may_be_logged(item)) {
-            let name = &self.names[item.sensor.clone()];
-            let last = lasts.entry(name).or_insert_with(|| last_logged(name).unwrap_or(0));
-            item.time = if item.is_fixed || !item.is_undated() { item.time } else { now.max(*last + 1) };
-            *last = item.time.max(*last);
-        }
-    }
-
     pub fn time_of(&self, index: usize) -> Time {
         self.items[index].as_ref().map_or(0, |item| item.time)
     }
 
-    pub fn is_fixed(&self, index: usize) -> bool {
-        self.items[index].as_ref().is_ok_and(|item| item.is_fixed)
-    }
-
-    /// Gives a reading a time that [`Batch::date`] leaves alone.
-    pub fn fix_date(&mut self, index: usize, time: Time) {
-        self.items[index].iter_mut().for_each(|item| (item.time, item.is_fixed) = (time, true));
-    }
-
     pub fn note_extra(&mut self, name: &str) {
-        self.passed_over += 1;
+        self.passed_over.count += 1;
         if self.extras.len() < MOST_EXTRAS && !self.extras.contains(name) {
             self.extras.insert(format!("{name:.200}"));
         }
@@ -340,18 +296,6 @@ mod tests {
 
     pub fn items(batch: &Batch) -> Vec<Result<(&str, Time, i64), Flaw>> {
         batch.iter().map(|item| item.map(|reading| (reading.sensor, reading.time, reading.value))).collect()
-    }
-
-    #[test]
-    fn a_reading_without_a_time_is_dated_after_one_just_before_it_whose_clock_is_a_little_fast() {
-        for (ahead, dated) in [(2000, 3001), (3_600_000, 1000)] {
-            let mut batch = Batch::default();
-            for (time, dating) in [(1000 + ahead, Dating::Stated), (0, Dating::OnArrival)] {
-                batch.push_as(Ok(Incoming { sensor: "t1", time, value: 4 }), dating).unwrap();
-            }
-            batch.date(1000, |_| None);
-            assert_eq!([batch.time_of(0), batch.time_of(1)], [1000 + ahead, dated]);
-        }
     }
 
     const NEARLY_VALID: &str =

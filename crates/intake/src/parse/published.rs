@@ -25,14 +25,13 @@ impl Published<'_> {
         match vocabulary.mappings.route(&self.topic) {
             Route::Mapped(mapping, captures) => {
                 let mut batch = mapped((mapping, &captures), self.payload, now, vocabulary, is_meant)?;
-                batch.strangers.retain(|it| !(self.is_retained && it.is_undated()));
                 // A `*` takes `time` and `value` for fields that are not used.
                 if batch.has_found_nothing() && !batch.extras.is_empty() {
                     let own = self.own_json().unwrap_or_default();
                     if own.iter().flatten().any(|reading| vocabulary.is_or_was_sensor(reading.sensor)) {
                         return Ok(own);
                     }
-                    batch.strangers.extend(own.as_strangers());
+                    own.iter().flatten().for_each(|reading| batch.passed_over.note_time(Some(reading.time)));
                 }
                 // A retained message may be years old, so it must not be dated now.
                 if self.is_retained && (0..batch.iter().len()).any(|index| batch.is_undated(index)) {

@@ -53,9 +53,7 @@ impl Writer<'_> {
                 Err(bad) => self.batch.push(Err(bad.into()))?,
             }
         }
-        for Extracted { sensor, value, field, .. } in found.strangers {
-            self.keep(&sensor, decimal::value(&value), || origin(&sensor, field));
-        }
+        self.batch.passed_over.count += found.strangers.len();
         Ok(())
     }
 
@@ -96,7 +94,6 @@ impl Writer<'_> {
                 }
                 _ => {
                     self.batch.note_extra(&own);
-                    self.keep(&own, value, || Origin::plain(Series { key: series.clone(), field: key.to_string() }));
                     continue;
                 }
             };

@@ -10,6 +10,7 @@ mod catalog;
 mod clocks;
 mod coverage;
 mod excursions;
+mod fleet_history;
 mod note;
 mod numbers;
 mod previous;
@@ -51,6 +52,7 @@ pub const ALL: &[(Release, Steps)] = &[
     (Release::V0_5, retirements::STEPS),
     (Release::V0_5, previous::STEPS),
     (Release::V0_5, since_0_5::STEPS),
+    (Release::V0_5, fleet_history::STEPS),
 ];
 
 pub fn take(StoredAs { release, name }: StoredAs, value: &mut Value) -> Result<(), Error> {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tiertrack_query::{Allowance, Fold, Layout, Measure, Monitor, Predicate, Recipe, Rule, Scale, Site};
+use tiertrack_query::{Allowance, Fold, Layout, Measure, Monitor, Predicate, Recipe, Rule, Scale, Site, SiteHistory};
 
 use self::lists::Lists;
 use super::coder::{Coder, Field};
@@ -58,6 +58,7 @@ pub(super) fn code(
         mut stays,
         mut stale_after,
         mut site,
+        mut history,
     } = Layout::clone(&layout);
     coder.digest(context!(Field::Layout, 9), expected, &mut digest);
     coder.int(Field::Layout, &[1], old.layout.version.into(), &mut version);
@@ -81,6 +82,7 @@ pub(super) fn code(
     edited(coder, 5, &Vec::from_iter(old.layout.stays.clone()), &mut listed, plainly);
     stays = listed.into_iter().collect();
     code_site(coder, &old.layout.site, &mut site);
+    code_history(coder, &old.layout, &mut history);
     let mut lists = Lists::new(&site.labels.classes);
     code_monitors(coder, &mut lists, &old.layout.monitors, &mut monitors);
     let old_measures = if is_same_depot { &old.layout.measures[..] } else { &[] };
@@ -101,8 +103,26 @@ pub(super) fn code(
         stays,
         stale_after,
         site,
+        history,
     });
     *old = config.get_or_insert_with(|| Arc::new(DepotConfig { digest, layout, tokens, revoked })).clone();
+}
+
+/// The newest of the former mappings are those that the last config had.
+fn code_history(coder: &mut Coder, old: &Layout, history: &mut SiteHistory) {
+    if coder.is(Field::Layout, &[context!(Field::Layout, 23)], *history == SiteHistory::default()) {
+        return;
+    }
+    let SiteHistory { applied, mappings, mappings_from, claims } = history;
+    edited(coder, 22, &old.history.applied, applied, plainly);
+    edited(coder, 23, &old.history.mappings, mappings, |coder, fresh| {
+        coder.list(context!(Field::Layout, 24), fresh, |coder, (until, texts)| {
+            coder.int(Field::Layout, &[context!(Field::Layout, 25)], old.fleet.into(), until);
+            edited(coder, 24, &old.mappings, texts, plainly);
+        });
+    });
+    coder.usually(context!(Field::Layout, 26), &old.history.mappings_from, mappings_from);
+    edited(coder, 25, &old.history.claims, claims, plainly);
 }
 
 fn code_site(coder: &mut Coder, old: &Site, Site { depot, numbered_to, rules, unless, labels }: &mut Site) {

@@ -3,14 +3,14 @@
 //! Each becomes an entry of the catalog's history, which restored roots make again. None of them voids a report:
 //! [`super::revisions`] takes each to the hubs that it touches. A depot that is away picks it up with its next welcome.
 
-use tiertrack_query::{Catalog, Coverage, DepotId, Fleet, FleetDiff, HubId, LONGEST_FOR, Problems, Time};
-
-use crate::{Change, Outcome, State};
 use tiertrack_protocol::Role;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::{Act, Entry};
 use tiertrack_protocol::notes::GivenNote;
 use tiertrack_protocol::timing::RULE_NOTICE;
+use tiertrack_query::{Catalog, Coverage, DepotId, Fleet, FleetDiff, HubId, LONGEST_FOR, Problems, Time};
+
+use crate::{Change, Outcome, State};
 
 impl State {
     pub(super) fn administer(&mut self, who: String, time: Time, change: Change) -> Outcome {
@@ -275,6 +275,9 @@ impl State {
         // Ended rules are forgotten by these roots' own cursors, since restored ones have yet to hear what those found.
         if matches!(entry.act, Act::PutRule { .. } | Act::DeleteRule { .. }) {
             self.follow_rules();
+        }
+        if let Outcome::Fleet(diff) = outcome {
+            self.catalog.pass_on_claims(diff, &self.claims);
         }
         self.revise(before, is_new_fleet || matches!(entry.act, Act::Revived { .. }));
         if self.catalog.version != before.version {

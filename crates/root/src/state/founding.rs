@@ -118,6 +118,7 @@ impl State {
         if !self.is_as_release_0_5 {
             catalog.note_forgotten_moves(|_| fleets.values().copied().fold(first.time, Time::max));
         }
+        catalog.history.recall_times(&fleets);
         self.timeline.fleets = fleets;
         let time = old.founded_at.unwrap_or(first.time);
         self.begin_with(catalog, time);

@@ -95,8 +95,16 @@ mod work;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tiertrack_protocol::Shared;
+use tiertrack_protocol::message::CohortId;
+use tiertrack_protocol::rebalance::RebalanceBudget;
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::{ANSWER, TICK};
+use tiertrack_protocol::{Cursor, Horizon, Tuning};
 use tiertrack_query::{Catalog, Cell, DepotId, Time};
 
+use self::access::Access;
+use self::alarms::AlarmRecord;
 use self::backlog::Backlog;
 use self::budget::Budget;
 use self::catch_up::CatchUp;
@@ -118,16 +126,7 @@ use self::review_queue::ReviewQueue;
 use self::rows::{Edit, Holds};
 use self::timeline::Timeline;
 use self::vault::{VaultRecord, VaultStep};
-use tiertrack_protocol::Shared;
-
-use self::access::Access;
-use self::alarms::AlarmRecord;
 use super::{Applied, Command, LeaderClock, Outcome, RootId};
-use tiertrack_protocol::message::CohortId;
-use tiertrack_protocol::rebalance::RebalanceBudget;
-use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::{ANSWER, TICK};
-use tiertrack_protocol::{Cursor, Horizon, Tuning};
 
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
 pub(crate) const SNAPSHOT_VERSION: u8 = 16;
@@ -166,6 +165,7 @@ pub struct State {
     /// Windows have ended up to here. It never goes back, and gives up a lead from a wrong clock as fast as a depot's log does.
     pub(super) ended_to: Time,
     pub(super) tuning: Tuning,
+    #[serde(with = "tiertrack_query::with_fleet_history")]
     pub(super) catalog: Shared<Catalog>,
     access: Access,
     registry: Shared<Registry>,

@@ -19,13 +19,6 @@ impl State {
         let depots = self.catalog.depots.len() as DepotId;
         for (from, message) in messages.into_iter().filter(|(from, it)| *from < depots && it.peer < depots) {
             let Some(message) = self.without_signature(from, message) else { continue };
-            if let Body::WantApplied(fleet) | Body::Applied(fleet, _) = message.body {
-                if self.hub_of(from) == Some(hub) {
-                    let body = Body::Applied(fleet, self.timeline.time_of(fleet));
-                    self.tell(hub, RootToHub::relayed(from, Relayed { body, ..message }, None));
-                }
-                continue;
-            }
             if let Body::Revive(_) | Body::CannotRevive = message.body {
                 if let (Body::Revive(sensors), true) = (&message.body, self.hub_of(from) == Some(hub))
                     && !self.revive(from, sensors)

@@ -45,6 +45,7 @@ mod looking_back;
 mod lost_disks;
 mod lost_notes;
 mod lost_twice;
+mod messages;
 mod misjudged_runs;
 mod moved_runs;
 mod moves;

@@ -8,13 +8,13 @@ use anyhow::{Context, bail, ensure};
 use clap::builder::PossibleValuesParser;
 use tiertrack_depot::Incoming;
 use tiertrack_intake::parse::{self, Precision, Thousandths};
+use tiertrack_intake::series::sort_as_if_new;
 use tiertrack_intake::vocabulary::Vocabulary;
 use tiertrack_mapping::{Captures, Mappings, PRESETS, Route};
 use tiertrack_protocol::YEAR_2000;
 use tiertrack_query::{FleetSensor, Profile};
 
 use super::operator::text::table;
-use crate::daemon::depot::gateways::sort_as_if_new;
 use crate::{clock, utc};
 
 #[derive(clap::Subcommand)]

@@ -1,14 +1,11 @@
-//! A depot's own excursions in the form that a root gives, and the files that they are kept in.
+//! A depot's own excursions in the form that a root gives.
 
 use std::cmp::Reverse;
-use std::io;
-use std::path::PathBuf;
 
-use tiertrack_depot::{Listing, LocalExcursion, SideFiles};
+use tiertrack_depot::{Listing, LocalExcursion};
 use tiertrack_query::{SensorNo, Time};
 
 use crate::daemon::excursions::{ListedExcursion, Subject};
-use crate::files::{self, Readers};
 
 /// Those that are wanted, newest first.
 pub fn describe(
@@ -51,20 +48,5 @@ pub fn subject<'a>(listing: &'a Listing, it: &'a LocalExcursion) -> Subject<'a> 
         extent: it.extent,
         is_explained: it.is_explained,
         is_acknowledged: listing.is_acknowledged(it),
-    }
-}
-
-pub struct Folder(pub PathBuf);
-
-impl SideFiles for Folder {
-    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        match crate::unreadable::read(&self.0.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            bytes => bytes.map(Some),
-        }
-    }
-
-    fn replace(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        files::replace(&self.0.join(name), bytes, Readers::Everyone)
     }
 }

@@ -1,7 +1,7 @@
 //! `tiertrack depot`: takes readings in, keeps them on disk, and reports to a hub.
 //!
 //! ```text
-//!  HTTP, MQTT ──▶ front thread ── parsed batches ──▶ depot thread ───▶ hub
+//!  HTTP, MQTT ──▶ front thread ── parsed messages──▶ depot thread ───▶ hub
 //!                      │                                  │
 //!                   background ── reads history ──────▶  log
 //! ```
@@ -13,14 +13,13 @@ mod api;
 mod background;
 mod csv;
 mod earlier;
-pub mod gateways;
+mod folder;
 mod listing;
 mod metrics;
 mod mqtt;
 pub mod offline;
 mod sending;
 mod siren;
-mod strangers;
 mod task;
 mod unreported;
 mod witness;
@@ -33,10 +32,12 @@ use std::{fs, io, thread};
 
 use anyhow::{Context, bail};
 use tiertrack_depot::{Config, Depot};
+use tiertrack_intake::{Files, Intake};
 use tiertrack_protocol::Route;
 use tiertrack_protocol::enrolment::Reply;
 use tiertrack_query::Millis;
 
+use self::folder::Folder;
 use self::metrics::Metrics;
 use self::mqtt::{Broker, DeadLetters};
 use self::task::DepotTask;
@@ -93,6 +94,9 @@ pub fn run(Args { node, hubs, retention, believe_unsigned_to, mqtt, siren }: Arg
     let depot =
         depot.map(|depot| depot.with_notary(dialer.identity.clone()).believing_unsigned_to(believe_unsigned_to));
     let mut depot = depot.with_context(|| format!("cannot open the log in {}", node.data.display()))?;
+    let files: Arc<dyn Files> = Arc::new(Folder(node.data.clone()));
+    let intake = unreadable::outwait(|| Intake::open(files.clone(), &mut depot, clock::now()));
+    let intake = intake.with_context(|| format!("cannot read the files in {}", node.data.display()))?;
     let witness = witness::Witness::consult(&node.tls, &node.data, &mut depot);
     if broker.is_some() {
         depot.note_queue_taken(0);
@@ -108,7 +112,7 @@ pub fn run(Args { node, hubs, retention, believe_unsigned_to, mqtt, siren }: Arg
         let mut registry = http::node_registry(&dialer.identity);
         links.register(&mut registry);
         let (task, handle) =
-            DepotTask::new(depot, witness, Metrics::register(&mut registry), (&node.name, &node.data))?;
+            DepotTask::new(depot, intake, witness, Metrics::register(&mut registry), (&node.name, &node.data))?;
         let log_time = handle.log_clock();
         dialer.identity.set_network_time(move || Some(log_time()));
 
@@ -119,13 +123,10 @@ pub fn run(Args { node, hubs, retention, believe_unsigned_to, mqtt, siren }: Arg
                 let identity = dialer.identity.clone();
                 tokio::spawn(renew_own(dialer, hubs));
                 let dead_letters = DeadLetters::new(&node.data);
-                let strangers = strangers::Strangers::open(&node.data);
-                tokio::spawn(strangers.clone().tend(handle.clone()));
-                let routes = api::router(handle.clone(), dead_letters.clone(), strangers.clone())
-                    .merge(super::page::router(true));
+                let routes = api::router(handle.clone(), dead_letters.clone()).merge(super::page::router(true));
                 siren::start(siren, &handle, broker.as_ref())?;
                 if let Some(broker) = broker {
-                    tokio::spawn(mqtt::subscribe(broker, handle.clone(), dead_letters, strangers, &node.data)?);
+                    tokio::spawn(mqtt::subscribe(broker, handle.clone(), dead_letters, &node.data)?);
                 }
                 let operations = http::mark_as_depot(http::operations(registry, move || handle.is_working()));
                 server.serve(routes.merge(http::unready_if_damaged(operations, identity))).await;

@@ -12,16 +12,15 @@ use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use tiertrack_depot::{
-    Depot, FOLLOW_EVERY, IntakeError, LastReading, Listing, LocalExcursions, Malformed, NoteError, Receipt, Status,
+    Depot, FOLLOW_EVERY, IntakeError, LastReading, Listing, LocalExcursions, Malformed, NoteError, Status,
 };
-use tiertrack_intake::parse::{Batch, RequestKey};
 use tiertrack_intake::vocabulary::Vocabulary;
+use tiertrack_intake::{Delivery, Intake, Taken};
 use tiertrack_log::{DiskLog, Lookup, Reader, Scrub};
 use tiertrack_protocol::DepotConfig;
 use tiertrack_protocol::inquiry::Sample;
 use tiertrack_protocol::notes::{Acknowledgement, GivenNote};
 use tiertrack_protocol::rejections::{Reason, Rejections};
-use tiertrack_protocol::relay::Body;
 use tiertrack_protocol::time::ClockOffset;
 use tiertrack_query::{Layout, Log, Time, Version};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -29,8 +28,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::api::Gaps;
 use super::background::Background;
 use super::csv::Selection;
-use super::gateways::{Gateways, KeyUse};
-use super::listing::Folder;
+use super::folder::Folder;
 use super::metrics::Metrics;
 use super::unreported::Unreported;
 use super::witness::Witness;
@@ -45,6 +43,8 @@ const LARGE_HISTORY: (usize, Duration) = (10_000, Duration::from_secs(5));
 const QUEUE: usize = 16;
 /// How long an export waits for log that is being fetched. It outlasts a fetch that finds nothing.
 const FETCH_WAIT: Duration = Duration::from_secs(20);
+/// While the depot searches for earlier messages. A client would rather be answered a few seconds late than refused.
+const SEARCH_WAIT: Duration = Duration::from_secs(4);
 
 type Call = Box<dyn FnOnce(&mut DepotTask) + Send>;
 
@@ -56,7 +56,7 @@ pub struct DepotTask {
     scrub: Scrub,
     unreported: Unreported,
     witness: Witness,
-    gateways: Gateways,
+    intake: Intake,
     excursions: LocalExcursions,
     folder: Folder,
     /// The log time of the log's end when a write last failed. The disk works again once the log has grown.
@@ -96,6 +96,7 @@ pub struct Handle {
 impl DepotTask {
     pub fn new(
         mut depot: Depot<DiskLog>,
+        intake: Intake,
         witness: Witness,
         metrics: Metrics,
         (name, data): (&str, &Path),
@@ -112,16 +113,15 @@ impl DepotTask {
             background: Background::default(),
             metrics: metrics.clone().into(),
         };
-        let (scrub, gateways) = (Scrub::default(), Gateways::open(data, &mut depot, clock::now()));
         let mut task = DepotTask {
             depot,
             calls,
             shown,
             metrics,
-            scrub,
+            scrub: Scrub::default(),
             unreported,
             witness,
-            gateways,
+            intake,
             excursions,
             folder,
             failed_at: None,
@@ -139,7 +139,6 @@ impl DepotTask {
         loop {
             self.depot.config().into_iter().for_each(|config| links.shun(&vouchers.still_revoked(&config.revoked)));
             links.take_shunned().into_iter().for_each(|(hub, serial)| vouchers.ask_about(hub, serial));
-            self.gateways.tend(&mut self.depot, clock::now());
             let warm = self.shown.warm.load(Relaxed);
             tokio::select! {
                 arrival = links.next() => links.apply(self.depot.step(clock::now(), arrival.event())),
@@ -156,6 +155,7 @@ impl DepotTask {
                     links.apply(self.depot.step(clock::now(), tiertrack_protocol::Event::Tick));
                 }
             }
+            self.intake.tend(&mut self.depot, clock::now());
             self.show();
             // Lets the link's task send and receive before this thread next waits for the disk.
             tokio::task::yield_now().await;
@@ -214,26 +214,24 @@ impl DepotTask {
         self.metrics.confirmed.set(status.confirmed.unwrap_or(0) / 1000);
         let shown = self.shown.config.load().as_ref().map(|config| config.digest);
         if let Some(config) = self.depot.config().filter(|config| Some(config.digest) != shown) {
-            self.shown.vocabulary.store(Vocabulary::new(self.depot.layout().unwrap_or(&config.layout)).into());
+            self.shown.vocabulary.store(self.intake.vocabulary().clone());
             self.shown.config.store(Some(config.clone()));
         }
     }
 
     /// The search through history that logging this batch would need, if any.
-    fn lookup(&self, batch: &Batch) -> Option<Lookup> {
-        let repeat = self.gateways.recall(batch);
-        let batch = repeat.as_ref().unwrap_or(batch);
-        let dated = batch.iter().enumerate().filter(|&(index, _)| !batch.is_undated(index) || batch.is_fixed(index));
-        self.depot.log().lookup(dated.flat_map(|(_, item)| item).flat_map(|incoming| self.depot.twins_of(incoming)))
+    fn lookup(&self, Delivery { batch, .. }: &Delivery) -> Option<Lookup> {
+        let dated = batch.readings().filter(|&(index, _)| !batch.is_undated(index));
+        self.depot.log().lookup(dated.flat_map(|(_, incoming)| self.depot.twins_of(incoming)))
     }
 
-    fn ingest(&mut self, batch: Batch) -> Result<Receipt, IntakeError> {
-        let (started, now) = (Instant::now(), clock::now());
-        let outcome = self.gateways.ingest(&mut self.depot, now, &self.shown.vocabulary.load(), batch);
+    fn take(&mut self, delivery: &Delivery) -> Result<Taken, IntakeError> {
+        let started = Instant::now();
+        let outcome = self.intake.take(&mut self.depot, clock::now(), delivery);
         self.metrics.ingest.observe(started.elapsed().as_secs_f64());
         self.unreported.set(self.depot.unconfirmed_rejections());
         match &outcome {
-            Ok(receipt) => {
+            Ok(Taken { receipt, .. }) => {
                 receipt.logged_at.into_iter().for_each(|time| self.witness.note(time));
                 self.metrics.accepted.inc_by(receipt.accepted as u64);
                 self.metrics.duplicate.inc_by(receipt.duplicate as u64);
@@ -243,7 +241,8 @@ impl DepotTask {
                 self.failed_at = Some(self.depot.log().last_time());
                 self.note_failure(error, "cannot log a batch");
             }
-            Err(_) => {}
+            // Whoever parses it again must find the new vocabulary.
+            Err(_) => self.show(),
         }
         outcome
     }
@@ -297,44 +296,9 @@ impl Handle {
         if self.is_ready() {
             return Ok(self.date());
         }
-        self.call(|DepotTask { depot, .. }| depot.check_ready().map(|()| depot.date(clock::now()))).await
-    }
-
-    /// The batch with the times that its readings would be given now.
-    pub async fn dated(&self, mut batch: Batch) -> Result<Batch, IntakeError> {
-        self.call(move |DepotTask { depot, gateways, .. }| {
-            depot.check_ready()?;
-            gateways.date(depot, clock::now(), &mut batch)?;
-            Ok(batch)
-        })
-        .await
-    }
-
-    /// See [`Gateways::look_up`]. A client would rather be answered a few seconds late than refused.
-    pub async fn look_up(&self, key: RequestKey, may_be_redated: bool) -> Result<KeyUse, IntakeError> {
-        let started = Instant::now();
-        loop {
-            let look = move |task: &mut DepotTask| {
-                task.depot.check_ready()?;
-                let found = task.gateways.look_up(&mut task.depot, clock::now(), Some(key), may_be_redated);
-                Ok(found.inspect_err(|error| task.note_failure(error, "cannot look for a request's key"))?)
-            };
-            match self.call(look).await {
-                Ok(KeyUse::Unknown) if started.elapsed() < FETCH_WAIT / 5 => {
-                    tokio::time::sleep(FETCH_WAIT / 1000).await
-                }
-                outcome => return outcome,
-            }
-        }
-    }
-
-    /// See [`Depot::applied_at`]. If it does not know and `may_ask`, a later call will.
-    pub async fn applied_at(&self, fleet: Version, may_ask: bool) -> Option<Time> {
-        self.call(move |DepotTask { depot, .. }| {
-            if may_ask && depot.applied_at(fleet).is_none() && depot.can_ask_roots() {
-                depot.ask_roots(clock::now().mono, Body::WantApplied(fleet));
-            }
-            depot.applied_at(fleet)
+        self.call(|DepotTask { depot, .. }| match depot.check_ready() {
+            Ok(()) | Err(IntakeError::Searching) => Ok(depot.date(clock::now())),
+            Err(error) => Err(error),
         })
         .await
     }
@@ -344,37 +308,48 @@ impl Handle {
         self.call(move |task| task.depot.note_queue_taken(fleet)).await;
     }
 
-    /// See [`Depot::note_undated`].
-    pub async fn note_undated(&self, sensors: Vec<(String, Option<Time>)>) {
-        self.call(move |task| task.gateways.undated.note(&mut task.depot, sensors)).await;
-    }
-
-    /// See [`Depot::note_kept_logged`].
-    pub async fn note_kept_logged(&self, vocabulary: Arc<Vocabulary>, is_all: bool) {
-        let fleet = is_all.then_some(vocabulary.fleet);
-        self.call(move |task| task.depot.note_kept_logged(vocabulary.came.clone(), fleet)).await;
-    }
-
     /// See [`Depot::list_loss`].
     pub async fn list_loss(&self) -> Result<(), IntakeError> {
         self.call(|task| task.depot.list_loss(clock::now())).await
     }
 
-    /// Logs a batch. `held` travels with it, so that whatever accounts for its memory lasts as long as it does.
-    pub async fn ingest<H: Send + 'static>(&self, batch: Batch, held: H) -> Result<(Receipt, H), IntakeError> {
-        let attempt = self.call(move |task| match task.lookup(&batch) {
-            None => (Ok(task.ingest(batch)), held),
-            Some(lookup) => (Err((batch, lookup)), held),
+    /// Logs a delivery. `held` travels with it, so that whatever accounts for its memory lasts as long as it does.
+    pub async fn take<H: Send + 'static>(
+        &self,
+        delivery: Arc<Delivery>,
+        held: H,
+    ) -> Result<(Taken, H), (IntakeError, H)> {
+        let (began, mut carried) = (Instant::now(), (delivery, held));
+        loop {
+            let outcome;
+            (outcome, carried) = self.try_to_take(carried).await;
+            match outcome {
+                Ok(taken) => return Ok((taken, carried.1)),
+                Err(IntakeError::Searching) if began.elapsed() < SEARCH_WAIT => {
+                    tokio::time::sleep(SEARCH_WAIT / 400).await
+                }
+                Err(error) => return Err((error, carried.1)),
+            }
+        }
+    }
+
+    async fn try_to_take<H: Send + 'static>(
+        &self,
+        carried: (Arc<Delivery>, H),
+    ) -> (Result<Taken, IntakeError>, (Arc<Delivery>, H)) {
+        let attempt = self.call(move |task| match task.lookup(&carried.0) {
+            None => (Ok(task.take(&carried.0)), carried),
+            Some(lookup) => (Err(lookup), carried),
         });
-        let ((batch, mut lookup), held) = match attempt.await {
-            (Ok(outcome), held) => return Ok((outcome?, held)),
-            (Err(unfinished), held) => (unfinished, held),
+        let (mut lookup, carried) = match attempt.await {
+            (Ok(outcome), carried) => return (outcome, carried),
+            (Err(lookup), carried) => (lookup, carried),
         };
         let (is_large, began) = (lookup.left() >= LARGE_HISTORY.0, Instant::now());
         while !lookup.is_done() {
             lookup = match self.background.run(move || lookup.step().map(|()| lookup)).await {
                 Ok(lookup) => lookup,
-                Err(error) => return Err(self.report_failure(error).await.into()),
+                Err(error) => return (Err(self.report_failure(error).await.into()), carried),
             };
         }
         while is_large && began.elapsed() < LARGE_HISTORY.1 && self.call(|task| task.depot.is_reporting_history()).await
@@ -383,7 +358,7 @@ impl Handle {
         }
         self.call(move |task| {
             task.depot.log_mut().prime(lookup);
-            Ok((task.ingest(batch)?, held))
+            (task.take(&carried.0), carried)
         })
         .await
     }

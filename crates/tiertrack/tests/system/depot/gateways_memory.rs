@@ -1,7 +1,7 @@
 //! What a depot remembers of its gateways' messages, through restarts, moves and lost disks.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use serde_json::{Value, json};
@@ -50,11 +50,15 @@ fn await_copy(network: &Network) {
 /// Gives `t1` to its temperature, and waits until the roots have that.
 fn claim(network: &Network) {
     assert_eq!(write(network, "d1", "temperature,sensor=t1 value=4"), 204);
-    let file = network.node("d1").data.join("series");
+    await_claim(network, "d1");
+    await_copy(network);
+}
+
+fn await_claim(network: &Network, depot: &str) {
+    let file = network.node(depot).data.join("series");
     eventually("the roots have the claim", || {
         (!fs::read_to_string(&file).ok()?.lines().last()?.contains(r#""told":null"#)).then_some(())
     });
-    await_copy(network);
 }
 
 fn lose_disk(network: &mut Network) {
@@ -89,15 +93,17 @@ fn a_sensor_keeps_its_series_through_a_lost_disk_and_a_move() {
 }
 
 #[test]
-#[should_panic(expected = "the humidity has the sensor")]
-fn known_issue_another_series_can_take_a_sensor_whose_first_never_reached_the_roots() {
+fn a_first_series_that_never_reached_the_roots_raises_an_alarm_when_it_turns_up_and_another_has_its_sensor() {
     let mut network = start();
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     assert_eq!(write(&network, "d1", "temperature,sensor=t1 value=4"), 204);
     network.kill("d1");
     ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
     move_t1_to_d2(&network);
-    assert_eq!(humidity_then_temperature(&network, "d2"), [400, 204], "the humidity has the sensor");
+    assert_eq!(write(&network, "d2", "humidity,sensor=t1 value=55"), 204);
+    await_claim(&network, "d2");
+    network.restart("d1");
+    network.await_source("d1", "raises the alarm", |it| it["rejecting"] == json!(["two_measurements"]));
 }
 
 #[test]
@@ -241,8 +247,7 @@ fn a_key_goes_with_its_readings_when_they_are_offered_to_another_log() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat counts")]
-fn known_issue_a_request_with_a_key_counts_again_at_the_depot_that_its_sensor_has_moved_to() {
+fn a_request_with_a_key_does_not_count_again_at_the_depot_that_its_sensor_has_moved_to() {
     let network = start();
     let send = |depot| deliver(&network, depot, "/api/v1/webhooks/untimed", Some("k"), r#"{"v": 1}"#);
     assert_eq!(send("d1"), 200);
@@ -270,7 +275,7 @@ fn a_request_with_a_key_counts_once_though_its_mapping_has_since_gained_or_lost_
     assert_eq!(values(&network), ["t1=1"; 2]);
 }
 
-fn uplink(count: u32, time: i64, value: i64) -> Value {
+pub fn uplink(count: u32, time: i64, value: i64) -> Value {
     json!({"rxInfo": [{"nsTime": time}], "fCnt": count, "fPort": 1, "data": value.to_string(), "object": {"t": value}})
 }
 
@@ -310,8 +315,7 @@ fn a_frames_repeat_counts_once_though_it_is_sent_again_to_a_new_disk() {
 }
 
 #[test]
-#[should_panic(expected = "both count")]
-fn known_issue_a_frame_counts_twice_if_the_disk_is_lost_between_its_hearings() {
+fn a_frame_counts_once_though_the_disk_is_lost_between_its_hearings() {
     assert_eq!(hearings_that_count_across_a_lost_disk(&[0], 2), 1, "both count");
 }
 
@@ -353,8 +357,7 @@ fn of_two_lorawan_devices_of_one_name_the_first_has_the_sensor_until_the_fleet_n
 
 /// Both depots are sent both hearings, as by a broker that they share.
 #[test]
-#[should_panic(expected = "it counts at both")]
-fn known_issue_a_frame_counts_twice_if_its_sensor_moves_between_its_hearings() {
+fn a_frame_counts_once_though_its_sensor_moves_between_its_hearings() {
     let network = start();
     let hear = |time| {
         let message = uplink(7, time, 4).to_string();
@@ -414,12 +417,17 @@ fn a_kept_message_counts_though_its_sensor_is_retired_in_the_same_outage() {
     assert_eq!(after_a_move_and_a_retirement_unheard()["readings"], 1, "it is rejected");
 }
 
+fn inbox(network: &Network) -> PathBuf {
+    let files = fs::read_dir(&network.node("d2").data).unwrap().map(|it| it.unwrap());
+    files.into_iter().find(|it| it.file_name().to_string_lossy().starts_with("inbox.")).unwrap().path()
+}
+
 /// Gives `d2` a message without a time to keep, and `d1` its own reading of that, and one of a later message. Leaves `d1` off.
 fn give_both_a_message_unheard(network: &mut Network) {
     move_unheard(network);
     assert_eq!(deliver(network, "d2", "/api/v1/webhooks/any", None, r#"{"v": 4}"#), 200);
-    let kept = fs::read_to_string(network.node("d2").data.join("strangers")).unwrap();
-    let time: i64 = kept.split(r#""time":"#).nth(1).unwrap()[..13].parse().unwrap();
+    let kept = fs::read_to_string(inbox(network)).unwrap();
+    let time: i64 = kept.split(r#""arrival":"#).nth(1).unwrap()[..13].parse().unwrap();
     let own = [(7, 4), (20, 5)].map(|(after, value)| json!({"sensor": "t1", "time": time + after, "value": value}));
     assert_eq!(deliver(network, "d1", "/api/v1/readings", None, &json!(own).to_string()), 200);
     network.kill("d1");
@@ -436,20 +444,18 @@ fn a_kept_message_counts_once_though_its_depot_restarts_before_the_other_passes_
     assert_eq!(["d1", "d2"].map(|depot| readings_once_settled(&network, depot)), [0, 2]);
 }
 
-/// While its file is away, the kept reading cannot be logged. So it loses the race with the one that is passed on.
+/// While its file cannot be read, the kept reading cannot be logged. The other depot is meanwhile passing its own on.
 #[test]
 fn a_kept_message_counts_once_though_the_other_depot_passes_its_own_on_first() {
     let mut network = start();
     give_both_a_message_unheard(&mut network);
-    let (file, away) = (network.node("d2").data.join("strangers"), network.path("away"));
-    fs::rename(&file, &away).unwrap();
-    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
-    network.await_source("d2", "has heard", |source| source["fleet"] == 1);
-    network.restart("d1");
+    let (file, away) = (inbox(&network), network.path("away"));
+    fs::rename(&file, &away).and_then(|()| fs::create_dir(&file)).unwrap();
+    ["h1", "h2", "d1"].into_iter().for_each(|node| network.restart(node));
     network.await_source("d1", "has heard", |source| source["fleet"] == 1);
     let time = now() + 3000;
     network.await_source("d1", "has offered them", |source| source["covered_to"].as_i64() > Some(time));
-    fs::rename(&away, &file).unwrap();
+    fs::remove_dir(&file).and_then(|()| fs::rename(&away, &file)).unwrap();
     network.await_source("d2", "has been passed one", |source| source["readings"].as_u64() > Some(1));
     assert_eq!(["d1", "d2"].map(|depot| readings_once_settled(&network, depot)), [0, 2]);
 }

@@ -143,8 +143,7 @@ fn a_kept_reading_counts_though_its_depot_is_closed_in_the_same_outage() {
 }
 
 #[test]
-#[should_panic(expected = "it has the later conversion")]
-fn known_issue_a_kept_message_is_read_by_the_last_mapping_of_an_outage() {
+fn a_kept_message_is_read_by_the_mapping_that_was_in_force_when_it_came() {
     let mut network = start_cut_off();
     apply(&network, &[("sensors.csv", &with(&["a"]))]);
     hook(&network, "all", r#"{"a": 4}"#);
@@ -226,8 +225,7 @@ fn kept_changes_under_one_time_count_once_if_their_request_is_sent_again() {
 }
 
 #[test]
-#[should_panic(expected = "they count twice")]
-fn known_issue_kept_changes_count_twice_if_they_are_sent_again_once_their_sensor_is_known() {
+fn kept_changes_count_once_though_they_are_sent_again_once_their_sensor_is_known() {
     let mut network = start_cut_off();
     apply(&network, &[("sensors.csv", &with(&["a"]))]);
     let at = now();
@@ -248,8 +246,7 @@ fn pass_on(network: &Network) {
 }
 
 #[test]
-#[should_panic(expected = "it is the next owner's")]
-fn known_issue_a_kept_reading_counts_for_the_next_owner_if_its_sensor_is_retired_and_added_again() {
+fn a_kept_reading_counts_for_its_own_owner_though_its_sensor_is_retired_and_added_again() {
     let mut network = start_cut_off();
     apply(&network, &[("sensors.csv", &with(&["a"]))]);
     pass_on(&network);
@@ -264,8 +261,7 @@ fn known_issue_a_kept_reading_counts_for_the_next_owner_if_its_sensor_is_retired
 }
 
 #[test]
-#[should_panic(expected = "it is the next owner's")]
-fn known_issue_a_kept_reading_counts_for_the_next_owner_if_that_has_moved_the_sensor_away() {
+fn a_kept_reading_counts_for_its_own_owner_though_the_next_has_moved_the_sensor_away() {
     let mut network = start_cut_off();
     apply(&network, &[("sensors.csv", &with(&["a"]))]);
     pass_on(&network);
@@ -275,8 +271,7 @@ fn known_issue_a_kept_reading_counts_for_the_next_owner_if_that_has_moved_the_se
 }
 
 #[test]
-#[should_panic(expected = "it has gone with its sensor")]
-fn known_issue_a_kept_reading_follows_a_sensor_that_is_added_and_moved_away() {
+fn a_kept_reading_stays_though_its_sensor_is_added_and_moved_away() {
     let mut network = start_cut_off();
     apply(&network, &[("sensors.csv", &with(&["a"]))]);
     hook(&network, "all", r#"{"a": 4}"#);

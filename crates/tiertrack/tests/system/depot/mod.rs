@@ -1,13 +1,13 @@
 //! A depot's ways in and out, on a running network.
 
 mod disk;
-mod gateways_memory;
+pub mod gateways_memory;
 mod influx;
 mod kept_messages;
 mod keys;
 mod measurements;
 mod readings;
-mod with_mosquitto;
+pub mod with_mosquitto;
 
 use std::io::read_to_string;
 
@@ -33,7 +33,7 @@ fn export(network: &Network, query: &str) -> String {
 }
 
 /// All of `d1`'s log, as `sensor,time,value`.
-fn logged(network: &Network) -> Vec<String> {
+pub fn logged(network: &Network) -> Vec<String> {
     export(network, "").lines().skip(1).map(|row| row.split_once(',').unwrap().1.to_owned()).collect()
 }
 

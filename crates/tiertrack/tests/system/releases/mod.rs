@@ -9,6 +9,7 @@ mod from_hubs;
 mod harm;
 mod killed;
 mod last_reports;
+mod messages;
 mod network;
 mod old_backup;
 mod recording;

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::common::{Network, eventually, now, succeeded, tiertrack, write_fleet, wrong_clock};
 
-const OPTIONS: [&str; 3] = ["--no-sensors", "--roots", "3"];
+pub const OPTIONS: [&str; 3] = ["--no-sensors", "--roots", "3"];
 
 fn find_samples(has_copies: bool) -> Vec<PathBuf> {
     let all = samples().into_iter().map(|it| it.join("network")).filter(|it| it.exists());

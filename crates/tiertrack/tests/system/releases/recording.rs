@@ -272,12 +272,16 @@ fn record_a_sample() {
     let values = vec![("total".into(), 20.75), ("warm_units".into(), 1.0)];
     let expected = Expected { time, token: network.token.clone(), answers, replies, logs, values };
 
+    save(&mut network, &expected, &sample);
+    ["roots.backup", "early.backup"].into_iter().for_each(|name| copy_file(&network.path(name), &sample));
+}
+
+/// Kills the roots and depots, and copies every node's files. The hubs have been stopped.
+pub(super) fn save(network: &mut Network, expected: &Expected, sample: &Path) {
     assert!(!sample.exists(), "a release has one sample, which is never replaced");
-    fs::create_dir_all(&sample).unwrap();
-    fs::write(sample.join("expected.json"), serde_json::to_vec(&expected).unwrap()).unwrap();
-    for file in [network.path("roots.backup"), network.path("early.backup"), network.node("r1").tls.join("ca.pem")] {
-        copy_file(&file, &sample);
-    }
+    fs::create_dir_all(sample).unwrap();
+    fs::write(sample.join("expected.json"), serde_json::to_vec(expected).unwrap()).unwrap();
+    copy_file(&network.node("r1").tls.join("ca.pem"), sample);
     copy(&network.path("fleet"), &sample.join("fleet"));
     for node in ROOTS.into_iter().chain(DEPOTS) {
         network.kill(node);
@@ -286,7 +290,7 @@ fn record_a_sample() {
         copy(&network.node(node).data, &sample.join(node));
         // A root's kept time is good only until its machine reboots.
         let kept_time = kept_time::file(&network.node(node).tls);
-        for file in files_beside_keys(&network, node).into_iter().filter(|file| *file != kept_time) {
+        for file in files_beside_keys(network, node).into_iter().filter(|file| *file != kept_time) {
             copy_file(&file, &sample.join(format!("{node}.tls")));
         }
     }

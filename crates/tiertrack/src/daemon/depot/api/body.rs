@@ -1,22 +1,23 @@
-//! From a request's body to a parsed batch, within limits on size, time and memory.
+//! From a request's body to the log, within limits on size, time and memory.
 
 use std::io::Read;
+use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{FromRequestParts, Request};
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_ENCODING;
+use axum::http::{HeaderValue, StatusCode};
 use flate2::read::MultiGzDecoder;
 use futures_util::StreamExt;
-use ring::digest::{SHA256, digest};
-use tiertrack_depot::IntakeError;
-use tiertrack_intake::parse::{BadBody, Batch, RequestKey, excerpt};
+use tiertrack_depot::{IntakeError, Receipt};
+use tiertrack_intake::Delivery;
+use tiertrack_intake::parse::{BadBody, excerpt};
+use tiertrack_intake::vocabulary::Vocabulary;
 
 use super::Api;
 use super::access::MaySend;
 use super::budget::{Account, FREE};
-use crate::daemon::depot::gateways::KeyUse;
 use crate::http::ApiError;
 
 /// Before and after unzipping. It has room for 100,000 readings of 335 bytes each.
@@ -24,63 +25,68 @@ pub const MAX_BODY: usize = 32 << 20;
 /// Even a client that keeps trickling gives its memory back after this long.
 const DEADLINE: Duration = Duration::from_secs(120);
 
-/// The request's `Idempotency-Key`.
-pub fn key_of(request: &Request) -> Option<&[u8]> {
-    request.headers().get("idempotency-key").map(|key| key.as_bytes()).filter(|key| !key.is_empty())
+/// A request's body and any `Idempotency-Key`, with the present vocabulary.
+pub type Source<'a> = (&'a Bytes, Option<&'a [u8]>, &'a Vocabulary);
+
+/// What has become of a request.
+pub struct Logged {
+    pub delivery: Arc<Delivery>,
+    pub receipt: Receipt,
+    pub account: Account,
 }
 
-pub async fn read_batch(
+/// Reads a request, and logs it. `room` is the memory that its parsed form and its reply need.
+pub async fn log(
     api: &Api,
     request: Request,
-    parse: impl FnOnce(&[u8]) -> Result<Batch, BadBody> + Send + 'static,
-) -> Result<(Batch, Account), ApiError> {
-    let zipped = match request.headers().get(CONTENT_ENCODING).map(|name| name.as_bytes().to_ascii_lowercase()) {
+    parse: impl Fn(Source) -> Result<Delivery, BadBody> + Send + Sync + 'static,
+    room: fn(&Delivery) -> usize,
+) -> Result<Logged, ApiError> {
+    let mut zipped = match request.headers().get(CONTENT_ENCODING).map(|name| name.as_bytes().to_ascii_lowercase()) {
         None => false,
         Some(name) if name == b"identity" => false,
         Some(name) if name == b"gzip" => true,
         Some(_) => return Err(ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send the body plain or as gzip")),
     };
-    let key = key_of(&request).map(|key| u128::from_le_bytes(hash(key)));
+    let key = request.headers().get("idempotency-key").filter(|key| !key.is_empty()).cloned();
     let mut account = api.budget.open_account();
     let late = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body took too long to arrive");
     let (mut head, body) = request.into_parts();
     let bytes = tokio::time::timeout(DEADLINE, receive(body, &mut account)).await.map_err(late)??;
 
-    let quick = !zipped && bytes.len() <= FREE;
-    let work = move || {
-        let bytes = if zipped { unzip(&bytes)? } else { bytes };
-        let mut parsed = parse(&bytes).map_err(|bad| (bad, excerpt(&bytes)));
-        if let (Ok(batch), Some(key)) = (parsed.as_mut(), key) {
-            batch.key = Some(RequestKey { key, body: u64::from_le_bytes(hash(&bytes)) });
-        }
-        account.hold(parsed.as_ref().map_or(0, Batch::bytes))?;
-        Ok::<_, ApiError>((parsed, account))
+    let is_quick = !zipped && bytes.len() <= FREE;
+    let work = move |bytes: Bytes, is_zipped: bool, vocabulary: Arc<Vocabulary>, mut account: Account| {
+        let bytes = if is_zipped { unzip(&bytes)?.into() } else { bytes };
+        let parsed =
+            parse((&bytes, key.as_ref().map(HeaderValue::as_bytes), &vocabulary)).map_err(|bad| (bad, excerpt(&bytes)));
+        account.hold(parsed.as_ref().map_or(0, room))?;
+        // Only what is read with the fleet's names may have to be read again.
+        let bytes = if parsed.as_ref().is_ok_and(Delivery::may_be_outdated) { bytes } else { Bytes::new() };
+        Ok::<_, ApiError>((parsed, bytes, account))
     };
-    let outcome = if quick { work() } else { api.task.background.run(work).await };
-    MaySend::from_request_parts(&mut head, api).await?;
-    match outcome? {
-        (Ok(batch), account) => check_key(api, &batch).await.map(|()| (batch, account)),
-        (Err((BadBody::TooMany, _)), _) => Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, BadBody::TooMany)),
-        (Err((bad, excerpt)), _) => {
-            let why = format!("{:.300}", bad.to_string());
-            api.task.note_malformed(why.clone(), excerpt).await;
-            Err(ApiError::bad_request(why))
+    let (work, mut bytes) = (Arc::new(work), Bytes::from(bytes));
+    loop {
+        let (work, is_zipped, vocabulary) = (work.clone(), std::mem::take(&mut zipped), api.task.vocabulary());
+        let job = move || work(bytes, is_zipped, vocabulary, account);
+        let outcome = if is_quick { job() } else { api.task.background.run(job).await };
+        MaySend::from_request_parts(&mut head, api).await?;
+        let parsed;
+        (parsed, bytes, account) = outcome?;
+        let delivery = match parsed {
+            Ok(delivery) => Arc::new(delivery),
+            Err((BadBody::TooMany, _)) => return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, BadBody::TooMany)),
+            Err((bad, excerpt)) => {
+                let why = format!("{:.300}", bad.to_string());
+                api.task.note_malformed(why.clone(), excerpt).await;
+                return Err(ApiError::bad_request(why));
+            }
+        };
+        match api.task.take(delivery.clone(), account).await {
+            Ok((taken, account)) => return Ok(Logged { delivery, receipt: taken.receipt, account }),
+            Err((IntakeError::Outdated, held)) => account = held,
+            Err((error, _)) => return Err(error.into()),
         }
     }
-}
-
-async fn check_key(api: &Api, batch: &Batch) -> Result<(), ApiError> {
-    let Some(key) = batch.key else { return Ok(()) };
-    if let KeyUse::OtherBody = api.task.look_up(key, batch.may_be_redated()).await? {
-        let sensor = batch.iter().flatten().next().map_or("", |reading| reading.sensor);
-        api.task.note_malformed(IntakeError::KeyTaken.to_string(), format!("a request for {sensor}")).await;
-        return Err(IntakeError::KeyTaken.into());
-    }
-    Ok(())
-}
-
-fn hash<const LENGTH: usize>(bytes: &[u8]) -> [u8; LENGTH] {
-    *digest(&SHA256, bytes).as_ref().first_chunk().expect("SHA-256 is long enough")
 }
 
 /// A body that is refused is still read to its end, and dropped: most clients look for the reply only after they have

@@ -8,12 +8,13 @@ use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
 use serde_json::json;
-use tiertrack_intake::parse::{self, Precision};
+use tiertrack_intake::parse::Precision;
+use tiertrack_intake::{Delivery, Form};
 
 use super::access::MaySend;
+use super::body::Source;
 use super::readings::Key;
 use super::{Api, body};
-use crate::daemon::depot::strangers::Form;
 use crate::http::ApiError;
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -56,19 +57,14 @@ pub async fn write_v3(
 /// Telegraf takes any 2xx for done, and drops the batch at nearly any 4xx. So whatever is to be sent again gets 503.
 async fn log_lines(api: Api, precision: Precision, request: Request) -> Result<Response, ApiError> {
     let now = api.task.time_for_readings().await?;
-    let vocabulary = api.task.vocabulary();
-    let read_with = vocabulary.clone();
-    let parse = move |body: &[u8]| parse::line_protocol(body, precision, now, &vocabulary);
-    let (mut batch, account) = body::read_batch(&api, request, parse).await.map_err(|error| match error.status {
+    let parse = move |(body, key, vocabulary): Source| {
+        Delivery::of_request(Form::Lines(precision), (body.clone(), key), now, vocabulary)
+    };
+    let logged = body::log(&api, request, parse, Delivery::bytes).await.map_err(|error| match error.status {
         StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS => ApiError::unavailable(error.message),
         _ => error,
     })?;
-    let has_key = batch.key.is_some();
-    batch.is_divisible = batch.may_be_sent_again();
-    let (receipt, _) = api
-        .strangers
-        .keep_from((&api.task, &read_with), Form::Lines(precision), batch, |batch| api.task.ingest(batch, account))
-        .await?;
+    let (receipt, has_key) = (logged.receipt, logged.delivery.key().is_some());
     if receipt.rest_from.is_some() {
         return Err(ApiError::unavailable("the batch spans too many windows to be logged at once; send it again"));
     }

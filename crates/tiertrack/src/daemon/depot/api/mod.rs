@@ -28,7 +28,6 @@ use self::access::MayRead;
 use self::budget::Budget;
 pub(super) use self::gaps::Gaps;
 use super::mqtt::{DeadLetters, Unusable};
-use super::strangers::Strangers;
 use super::task::Handle;
 use crate::http::ApiError;
 
@@ -38,17 +37,11 @@ struct Api {
     budget: Budget,
     exports: Arc<Semaphore>,
     dead_letters: DeadLetters,
-    strangers: Strangers,
 }
 
-pub fn router(task: Handle, dead_letters: DeadLetters, strangers: Strangers) -> Router {
-    let api = Api {
-        task,
-        dead_letters,
-        strangers,
-        budget: Budget::default(),
-        exports: Arc::new(Semaphore::new(readings::EXPORTS)),
-    };
+pub fn router(task: Handle, dead_letters: DeadLetters) -> Router {
+    let api =
+        Api { task, dead_letters, budget: Budget::default(), exports: Arc::new(Semaphore::new(readings::EXPORTS)) };
     let write = post(influx::write).layer(map_request(influx::as_bearer));
     Router::new()
         .route("/api/v1/excursions", get(excursions::list))
@@ -109,6 +102,8 @@ impl From<IntakeError> for ApiError {
         match &error {
             IntakeError::NotAdmitted
             | IntakeError::Fetching
+            | IntakeError::Searching
+            | IntakeError::Outdated
             | IntakeError::AwaitsSeries
             | IntakeError::ClockNotSet
             | IntakeError::ClockInDoubt

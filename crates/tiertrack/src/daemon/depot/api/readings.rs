@@ -9,14 +9,16 @@ use axum::extract::{FromRequestParts, Query, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use serde::{Deserialize, Serialize};
 use tiertrack_depot::Origin;
-use tiertrack_intake::parse::{self, Batch};
+use tiertrack_intake::Delivery;
+use tiertrack_intake::parse::BadBody;
 use utoipa::{IntoParams, ToSchema};
 
 use super::access::{MayRead, MaySend};
+use super::body::{Logged, Source};
 use super::budget::Account;
 use super::{Api, body};
 use crate::daemon::depot::csv::{Csv, Selection};
@@ -104,18 +106,23 @@ pub async fn post(
     Query(sending): Query<Sending>,
     request: Request,
 ) -> Result<impl IntoResponse, ApiError> {
-    let has_key = body::key_of(&request).is_some();
-    let parse =
-        move |bytes: &[u8]| if has_key { parse::json_with_optional_times(bytes) } else { parse::json(bytes, None) };
-    let (mut batch, account) = body::read_batch(&api, request, parse).await?;
-    batch.brought_by = sending.rescued.then_some(Origin::Rescued);
-    log_batch(&api, batch, account).await
+    let origin = if sending.rescued { Origin::Rescued } else { Origin::Gateway };
+    let parse = move |(body, key, _): Source| {
+        let mut delivery = Delivery::of_readings(body, key)?;
+        delivery.origin = origin;
+        Ok(delivery)
+    };
+    log_with_receipt(&api, request, parse).await
 }
 
-/// Logs a batch, and makes the reply.
-pub async fn log_batch(api: &Api, batch: Batch, mut account: Account) -> Result<impl IntoResponse + use<>, ApiError> {
-    let (is_repeatable, unused) = (make_room_for_receipt(&batch, &mut account)?, batch.extras.clone());
-    let (receipt, account) = api.task.ingest(batch, account).await?;
+pub async fn log_with_receipt(
+    api: &Api,
+    request: Request,
+    parse: impl Fn(Source) -> Result<Delivery, BadBody> + Send + Sync + 'static,
+) -> Result<Response, ApiError> {
+    let Logged { delivery, receipt, account } = body::log(api, request, parse, room_with_receipt).await?;
+    let (is_repeatable, unused) = (delivery.may_be_sent_again(), delivery.batch.extras.clone());
+    drop(delivery);
     let receipt = Receipt {
         logged_at: receipt.logged_at,
         log: receipt.log.to_string(),
@@ -127,16 +134,13 @@ pub async fn log_batch(api: &Api, batch: Batch, mut account: Account) -> Result<
         rejected: receipt.rejected.into_iter().map(|(index, reason)| Rejection { index, reason }).collect(),
         unused,
     };
-    Ok(([(CONTENT_TYPE, "application/json")], reply(receipt, account, is_repeatable)?))
+    Ok(([(CONTENT_TYPE, "application/json")], reply(receipt, account, is_repeatable)?).into_response())
 }
 
 /// Readings without a time would count twice if they were sent again, so a batch that has any is refused now or never.
-/// Returns whether it may be sent again.
-fn make_room_for_receipt(batch: &Batch, account: &mut Account) -> Result<bool, ApiError> {
-    if batch.may_be_sent_again() {
-        return Ok(true);
-    }
-    account.hold(batch.bytes().max((batch.iter().len() + 1) * REJECTION_BYTES)).map(|()| false)
+fn room_with_receipt(delivery: &Delivery) -> usize {
+    let receipt = if delivery.may_be_sent_again() { 0 } else { (delivery.batch.iter().len() + 1) * REJECTION_BYTES };
+    delivery.bytes().max(receipt)
 }
 
 fn reply(receipt: Receipt, account: Account, is_repeatable: bool) -> Result<Bytes, ApiError> {
@@ -195,10 +199,11 @@ mod tests {
     fn a_batch_that_would_count_twice_has_room_for_its_whole_receipt_or_is_refused_before_it_is_logged() {
         let budget = Budget::default();
         let lines = "t1 value=1\n".repeat(500);
-        let batch = parse::line_protocol(lines.as_bytes(), parse::Precision::Ns, 0, &Default::default()).unwrap();
+        let form = tiertrack_intake::Form::Lines(tiertrack_intake::parse::Precision::Ns);
+        let delivery = Delivery::of_request(form, (lines.into(), None), 0, &Default::default()).unwrap();
         let mut uploads = budget.open_account();
         uploads.hold(FREE + 2 * MAX_BODY).unwrap();
-        let refusal = make_room_for_receipt(&batch, &mut budget.open_account()).unwrap_err();
+        let refusal = budget.open_account().hold(room_with_receipt(&delivery)).unwrap_err();
         assert_eq!(refusal.status, StatusCode::TOO_MANY_REQUESTS);
 
         let rejected = (1..5000).map(|index| Rejection { index, reason: "unknown sensor".into() }).collect();

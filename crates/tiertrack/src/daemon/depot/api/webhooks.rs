@@ -3,14 +3,13 @@
 use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use tiertrack_intake::parse;
-use tiertrack_mapping::Captures;
-use tiertrack_query::Time;
+use tiertrack_intake::parse::BadBody;
+use tiertrack_intake::{Delivery, Form};
 
+use super::Api;
 use super::access::MaySend;
-use super::readings::{Key, Receipt, log_batch};
-use super::{Api, body};
-use crate::daemon::depot::strangers::Form;
+use super::body::Source;
+use super::readings::{Key, Receipt, log_with_receipt};
 use crate::http::ApiError;
 
 /// Log the readings that a mapping finds in a message
@@ -30,33 +29,13 @@ pub async fn receive(
     Path(name): Path<String>,
     request: Request,
 ) -> Result<impl IntoResponse, ApiError> {
-    let vocabulary = api.task.vocabulary();
-    let Some(mapping) = vocabulary.mappings.webhook(&name).cloned() else {
-        let why = "this depot has no mapping of that name with `webhook = true`";
-        api.task.note_malformed(why.to_owned(), format!("a post to the webhook {name:.100}")).await;
-        return Err(ApiError::new(StatusCode::NOT_FOUND, why));
-    };
+    if api.task.vocabulary().mappings.webhook(&name).is_none() {
+        api.task.note_malformed(BadBody::NoWebhook.to_string(), format!("a post to the webhook {name:.100}")).await;
+        return Err(ApiError::new(StatusCode::NOT_FOUND, BadBody::NoWebhook));
+    }
     let now = api.task.time_for_readings().await?;
-    let read_with = vocabulary.clone();
-    let parse = move |body: &[u8]| {
-        let source = (&mapping, &Captures::default());
-        let was_here = |name: &str, time: Option<Time>| Some(&time.unwrap_or(now)) <= vocabulary.moved_at.get(name);
-        let is_meant = |name: &str, time| vocabulary.is_sensor(name) || was_here(name, time);
-        let mut batch = parse::mapped(source, body, now, &vocabulary, &is_meant)?;
-        // A device goes on sending a field that has been retired, so that is an error only if it has no other reading.
-        if batch.has_found_nothing() && !vocabulary.retired.is_empty() {
-            batch = parse::mapped(source, body, now, &vocabulary, &|name, _| vocabulary.is_or_was_sensor(name))?;
-        }
-        batch.parts = vec![batch.take_part(body)];
-        Ok(batch)
+    let parse = move |(body, key, vocabulary): Source| {
+        Delivery::of_request(Form::Webhook(name.clone()), (body.clone(), key), now, vocabulary)
     };
-    let (batch, account) = body::read_batch(&api, request, parse).await?;
-    // The kept ones are older, and so have been without times for longer.
-    api.strangers.admit(&api.task).await;
-    api.task
-        .note_undated(batch.as_strangers().map(|it| (it.sensor.clone(), it.is_undated().then_some(now))).collect())
-        .await;
-    api.strangers
-        .keep_from((&api.task, &read_with), Form::Webhook(name), batch, |batch| log_batch(&api, batch, account))
-        .await
+    log_with_receipt(&api, request, parse).await
 }

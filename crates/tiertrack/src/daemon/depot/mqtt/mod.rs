@@ -4,22 +4,19 @@
 //! again, in order, on the next connection. A message is acknowledged only once its readings are synced to the log,
 //! or it is on the dead-letter file, and any failure simply drops the connection. So nothing is lost. A reading that
 //! carries its own time is a duplicate to the log if it comes again, so it never counts twice. Only a mapping takes one
-//! without a time, and that is [given the same time again](redeliveries).
+//! without a time, and that is [given the same time again](tiertrack_intake::broker).
 //!
 //! While the depot cannot judge readings, as when it rebuilds its log, messages are held and the connection is kept. One at QoS 0
 //! would never come again.
 
 mod broker;
-mod copies;
 mod dead_letters;
-mod former;
 mod framing;
 mod lending;
 mod message;
 mod old_spool;
 mod publishing;
 mod queue_end;
-mod redeliveries;
 mod refusals;
 mod store;
 mod subscriptions;
@@ -37,23 +34,22 @@ use anyhow::{Context, anyhow, ensure};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use rumqttc::{Packet, PubAck, Publish, QoS};
 use tiertrack_depot::IntakeError;
+use tiertrack_intake::broker::{Listener, Publication, Received};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 pub use self::broker::{Args, Broker};
 use self::broker::{Connection, Version5};
 pub use self::dead_letters::{DeadLetters, Unusable};
-use self::former::Former;
 use self::framing::{Frame, MAX_PACKET, Outgoing};
 use self::lending::Lent;
 use self::queue_end::QueueEnd;
-use self::redeliveries::Redeliveries;
 use self::store::Store;
-pub use self::store::log;
 use self::subscriptions::Subscriptions;
 use self::takeovers::Takeovers;
 use self::version_5::Dismissed;
-use super::strangers::Strangers;
+use super::folder::Folder;
 use super::task::Handle;
+use crate::unreadable;
 
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_secs(1);
@@ -76,32 +72,18 @@ struct HungUp;
 #[error("the new mappings need MQTT 5")]
 struct WantsIds;
 
-/// A message, and why it is unusable if it is.
-type Message = (Publish, Option<String>);
-
 /// Reads what it keeps in the `data` folder, and returns the work that then goes on for good.
 pub fn subscribe(
     broker: Arc<Broker>,
     task: Handle,
     dead_letters: DeadLetters,
-    strangers: Strangers,
     data: &Path,
 ) -> std::io::Result<impl Future<Output = ()> + use<>> {
-    let (spool, redeliveries) = (old_spool::Part::all(data)?, Redeliveries::open(data));
-    let (topics, unkept, former) = (broker.topics.clone(), Vec::new(), Former::open(broker.topics.clone(), data));
-    let store = Store {
-        task: task.clone(),
-        topics,
-        own_topic: broker.own_topic.clone(),
-        dead_letters,
-        strangers,
-        redeliveries,
-        former,
-        unkept,
-        twins: Vec::new(),
-        has_all_topics: false,
-        has_old_readings: false,
-    };
+    let (spool, files) = (old_spool::Part::all(data)?, Arc::new(Folder(data.into())));
+    let listener = unreadable::outwait(|| Listener::open(&*files, broker.topics.clone(), broker.own_topic.clone()))?;
+    let (twins, unkept, has_old_readings, is_failing) = Default::default();
+    let store =
+        Store { task: task.clone(), listener, files, dead_letters, twins, has_old_readings, unkept, is_failing };
     let subscriptions = Subscriptions::new(broker.topics.clone(), data);
     let spool = old_spool::take_all(spool, task.clone());
     Ok(futures_util::future::join(spool, keep_connected(broker, task, store, subscriptions)).map(drop))
@@ -131,7 +113,7 @@ async fn keep_connected(broker: Arc<Broker>, task: Handle, mut store: Store, mut
             tracing::warn!(broker = broker.address, "MQTT: {complaint}; trying again");
         }
         last_complaint = complaint;
-        store.former.set_queue(true);
+        store.listener.set_queue(true);
         let (is_refusal, refused) = subscriptions.ended(Instant::now(), error.is::<HungUp>());
         held.push_back(Vec::from_iter(refused));
         take_unrepeated(&mut store, held).await;
@@ -148,9 +130,9 @@ async fn keep_connected(broker: Arc<Broker>, task: Handle, mut store: Store, mut
     }
 }
 
-async fn take_unrepeated(store: &mut Store, held: VecDeque<Vec<Message>>) {
+async fn take_unrepeated(store: &mut Store, held: VecDeque<Vec<Received>>) {
     for messages in store.unrepeated(held).await {
-        while store.take(messages.clone()).await.is_err_and(|error| is_not_ready(&error)) {
+        while store.take(&messages).await.is_err_and(|error| is_not_ready(&error)) {
             sleep(RETRY / 4).await;
         }
     }
@@ -174,7 +156,7 @@ async fn session(
     task: &Handle,
     store: &mut Store,
     takeovers: &mut Takeovers,
-    held: &mut VecDeque<Vec<Message>>,
+    held: &mut VecDeque<Vec<Received>>,
 ) -> anyhow::Result<Infallible> {
     let version_5 = subscriptions.version_5(&*store.vocabulary().await);
     let (mut connection, resumed) =
@@ -188,7 +170,7 @@ async fn session(
         store.note_lost_session(&broker.address).await;
     }
     subscriptions.reconnected(resumed, terms);
-    store.redeliveries.connected(resumed);
+    store.listener.redeliveries.connected(resumed, task.date());
     takeovers.connected(Instant::now());
     // What the broker has kept comes before its answer to the subscription.
     let (queue_is_in_at, queue_ends_at) = (Instant::now() + QUEUE_WITHIN, Instant::now() + QUEUE_LASTS);
@@ -213,7 +195,8 @@ async fn session(
         if subscriptions.are_in_place() {
             task.metrics.mqtt_connected.set(1);
         }
-        store.set_all_topics(subscriptions.has_all_topics()).await;
+        store.listener.set_all_topics(subscriptions.has_all_topics());
+        store.save().await;
         if let Some(save) = subscriptions.save()
             && let Err(error) = task.background.run(save).await
         {
@@ -227,19 +210,21 @@ async fn session(
 
         // It wakes now and then, to see whether the mappings have changed.
         let wake_at = ping_at.min(Instant::now() + RETRY / 2);
-        let receiving = receive(&mut connection, subscriptions, &mut store.redeliveries, &mut queue_end, &mut lent);
+        let receiving = receive(&mut connection, subscriptions, store, &mut queue_end, &mut lent);
         let mut has_retained = false;
         if held_bytes >= MOST_HELD {
             drop(receiving);
             sleep_until(wake_at).await;
-        } else if let Ok((Received { mut messages, owed }, outcome)) = timeout_at(wake_at, receiving).await {
+        } else if let Ok((Arrivals { mut messages, owed, has_retained: is_any_retained }, outcome)) =
+            timeout_at(wake_at, receiving).await
+        {
             heard = true;
             unsent.extend(owed.into_iter().map(|pkid| Outgoing::Plain(Packet::PubAck(PubAck::new(pkid)))));
-            held_bytes += messages.iter().map(|(message, _)| size_of::<Message>() + message.size()).sum::<usize>();
-            // A retained message of a topic that the session had is a copy of one that it gets anyway. If it jumped the
-            // queue, the older readings behind it would be rejected.
-            has_retained = messages.iter().any(|(message, _)| message.retain);
-            messages.retain(|(message, _)| !(message.retain && subscriptions.had(message)));
+            held_bytes += messages
+                .iter()
+                .map(|it| size_of::<Received>() + it.message.topic.len() + it.message.payload.len())
+                .sum::<usize>();
+            has_retained = is_any_retained;
             // Readings are put in order only within a group.
             match held.back_mut().filter(|last| last.len() + messages.len() <= MAX_GROUP && held_bytes < MAX_PACKET) {
                 Some(last) => last.append(&mut messages),
@@ -250,15 +235,13 @@ async fn session(
         let may_take = takeovers.may_take(Instant::now(), task.metrics.connected.get() == 1)
             && (subscriptions.is_granted() || Instant::now() >= queue_is_in_at);
         while let Some(messages) = held.front().filter(|_| may_take && task.is_ready()) {
-            match store.take(messages.clone()).await {
+            match store.take(messages).await {
                 Err(error) if is_not_ready(&error) => break,
                 outcome => outcome?,
             }
             held.pop_front();
         }
-        // What has no time belongs here until the time of the move, so the stay cannot end before that.
-        let awaits_a_move = store.former.awaits_a_move(task.date());
-        if !(may_take && held.is_empty() && unsent.is_empty() && subscriptions.is_granted()) || awaits_a_move {
+        if !(may_take && held.is_empty() && unsent.is_empty() && subscriptions.is_granted()) {
             queue_end.note_busy(Instant::now());
         }
         if may_take && held.is_empty() {
@@ -267,8 +250,8 @@ async fn session(
             } else if Instant::now() >= quiet_at {
                 subscriptions.retained_are_taken();
             }
-            store.former.set_queue(Instant::now() < queue_ends_at);
-            store.redeliveries.acknowledged();
+            store.listener.set_queue(Instant::now() < queue_ends_at);
+            store.listener.redeliveries.acknowledged();
             replies.append(&mut unsent);
             held_bytes = 0;
         } else {
@@ -278,8 +261,7 @@ async fn session(
             store.keep_unusable(Vec::new()).await;
             rewrite_at = Instant::now() + RETRY;
         }
-        store.tidy().await;
-        let goes_on = std::mem::take(&mut store.has_old_readings) || awaits_a_move;
+        let goes_on = std::mem::take(&mut store.has_old_readings);
         if goes_on && queue_end.goes_on(Instant::now(), last_move) || queue_end.taken != queue_taken {
             task.note_queue_taken(queue_end.taken).await;
         }
@@ -288,13 +270,13 @@ async fn session(
             ensure!(heard || held_bytes >= MOST_HELD, "the broker fell silent");
             (ping_at, check_at, heard) = (now, now + KEEP_ALIVE / 2, false);
             if held.is_empty() {
-                store.redeliveries.age();
+                store.listener.redeliveries.age();
             }
         }
-        if now >= ping_at || store.redeliveries.wants_ping() || queue_end.wants_ping(now, last_move) {
+        if now >= ping_at || store.listener.redeliveries.wants_ping() || queue_end.wants_ping(now, last_move) {
             ping_at = now + terms.keep_alive / 2;
             queue_end.ping_sent(now, last_move);
-            store.redeliveries.ping_sent();
+            store.listener.redeliveries.ping_sent();
             replies.push(Outgoing::Plain(Packet::PingReq));
         }
     }
@@ -307,12 +289,23 @@ fn hung_up_if_reset(error: impl Into<anyhow::Error>) -> anyhow::Error {
     if error.chain().filter_map(|it| it.downcast_ref()).any(is_reset) { error.context(HungUp) } else { error }
 }
 
+fn publication(Publish { topic, payload, qos, pkid, dup, retain }: Publish) -> Publication {
+    Publication {
+        topic,
+        payload,
+        packet_id: (qos != QoS::AtMostOnce).then_some(pkid),
+        is_marked: dup,
+        is_retained: retain,
+    }
+}
+
 #[derive(Default)]
-struct Received {
+struct Arrivals {
     /// Without their copies.
-    messages: Vec<Message>,
+    messages: Vec<Received>,
     /// The packet ids to acknowledge.
     owed: Vec<u16>,
+    has_retained: bool,
 }
 
 /// Waits for one packet, and takes any more that are at hand. It waits only before the first, so it is safe to cancel.
@@ -320,11 +313,11 @@ struct Received {
 async fn receive(
     connection: &mut Connection,
     subscriptions: &mut Subscriptions,
-    redeliveries: &mut Redeliveries,
+    Store { listener, task, .. }: &mut Store,
     queue_end: &mut QueueEnd,
     lent: &mut Lent,
-) -> (Received, anyhow::Result<()>) {
-    let (mut received, mut bytes) = (Received::default(), 0);
+) -> (Arrivals, anyhow::Result<()>) {
+    let (mut received, mut bytes) = (Arrivals::default(), 0);
     let mut next = Some(connection.next().await.unwrap_or_else(|| Err(HungUp.into())));
     while let Some(frame) = next {
         let is_oversized = matches!(frame, Ok(Frame::Oversized(..)));
@@ -334,9 +327,13 @@ async fn receive(
                 queue_end.note_busy(Instant::now());
                 received.owed.extend((message.qos != QoS::AtMostOnce).then_some(message.pkid));
                 subscriptions.modernise(&mut ids);
-                if !redeliveries.came(&message, &ids) {
-                    let trouble = is_oversized.then(|| format!("the message is over {} KiB", MAX_PACKET >> 10));
-                    received.messages.push((message, trouble));
+                // A retained message of a topic that the session had is a copy of one that it gets anyway. If it jumped the
+                // queue, the older readings behind it would be rejected.
+                let is_wanted = !(message.retain && subscriptions.had(&message));
+                if let Some(mut own) = listener.came(publication(message), &ids, task.date()) {
+                    received.has_retained |= own.message.is_retained;
+                    own.trouble = is_oversized.then(|| format!("the message is over {} KiB", MAX_PACKET >> 10));
+                    received.messages.extend(is_wanted.then_some(own));
                 }
             }
             Ok(Frame::Other(Packet::SubAck(reply))) => {
@@ -344,7 +341,7 @@ async fn receive(
             }
             Ok(Frame::Other(Packet::UnsubAck(reply))) => subscriptions.unsubscribed(reply.pkid),
             Ok(Frame::Other(Packet::PingResp)) => {
-                redeliveries.ping_answered();
+                listener.redeliveries.ping_answered();
                 queue_end.ping_answered();
             }
             Ok(Frame::Other(Packet::PubAck(reply))) => lent.answered(reply.pkid, Ok(())),

@@ -12,13 +12,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Deserialize;
-use tiertrack_depot::Incoming;
+use tiertrack_depot::{Incoming, Origin, TooWide};
+use tiertrack_intake::Delivery;
 use tiertrack_intake::parse::{Batch, excerpt};
 use tiertrack_log::{Directory, Disk};
 use tiertrack_query::Time;
 
 use super::RETRY;
-use super::store::log;
 use crate::daemon::depot::task::Handle;
 
 /// So many readings share a sync, and hold up a report by only a few milliseconds.
@@ -110,7 +110,9 @@ impl Part {
         for some in readings.chunks(AT_ONCE) {
             let mut batch = Batch::default();
             some.iter().try_for_each(|it| batch.push(Ok(it.reading())))?;
-            log(task, batch).await?;
+            let mut delivery = Delivery::of_batch(batch);
+            (delivery.origin, delivery.too_wide) = (Origin::Broker, TooWide::LoggedInParts);
+            task.take(delivery.into(), ()).await.map_err(|it| it.0)?;
         }
         if readings.len() < count {
             return Ok(false);

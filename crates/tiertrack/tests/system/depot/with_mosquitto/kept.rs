@@ -13,17 +13,10 @@ fn apply_files(network: &Network, files: &[(&str, &str)]) {
     succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
 }
 
-/// The depot starts with a kept reading that is dated ahead, as after a long queue. To wait a millisecond for each that follows would take 40 s.
+/// To wait a millisecond for each of its readings would take 40 s.
 #[test]
 fn a_busy_device_that_the_depot_lacks_does_not_hold_back_its_sensors() {
     let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
-    network.kill("d1");
-    let time = now() + 58_000;
-    let stranger = json!({"sensor": "motor/t", "time": time, "value": 4, "dating": "OnArrival"});
-    let parts = json!([{"text": "", "strangers": [stranger], "judged": []}]);
-    let record = json!({"Kept": [now(), [{"time": time, "form": {"Webhook": "gone"}, "fleet": 0, "parts": parts}]]});
-    let line = format!("\n{:08x} {record}", crc32fast::hash(record.to_string().as_bytes()));
-    fs::write(network.path("network/data/depot-d1/strangers"), line).unwrap();
     let (mut broker, began) = (Mosquitto::start(&mut network, false), Instant::now());
     (0..40).for_each(|_| broker.publish("zigbee2mqtt/motor", json!(vec![json!({"t": 4}); 1000])));
     broker.publish("zigbee2mqtt/fridge", json!({"temperature": 4}));
@@ -101,8 +94,7 @@ fn a_visitors_kept_reading_stays_though_another_sensor_is_retired_and_added_agai
 }
 
 #[test]
-#[should_panic(expected = "one counts at both")]
-fn known_issue_a_kept_reading_counts_at_both_depots_if_its_sensor_comes_twice_and_is_retired() {
+fn a_kept_reading_counts_once_though_its_sensor_comes_twice_and_is_retired() {
     let (away, here) = ([("a", "d2")], [("a", "d1")]);
     assert_eq!(counted_after_an_outage(&[&away, &here, &away, &here, &[]]), [2, 1], "one counts at both");
 }

@@ -13,7 +13,7 @@ mod repeats;
 mod restores;
 mod sessions;
 mod siren;
-mod stand_in;
+pub mod stand_in;
 mod terms;
 
 use std::collections::BTreeSet;

@@ -37,7 +37,7 @@ pub fn refuses_version_5(stream: &mut TcpStream) -> bool {
 }
 
 /// Puts a relay before the broker that makes it one with only MQTT 3.1.1, and gives the depot that.
-pub fn hide_version_5(network: &mut Network, broker: &Mosquitto) {
+pub(super) fn hide_version_5(network: &mut Network, broker: &Mosquitto) {
     let (listener, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), broker.stream.peer_addr().unwrap());
     *network.node_mut("d1").command.last_mut().unwrap() = format!("--mqtt={}", listener.local_addr().unwrap());
     thread::spawn(move || {

@@ -12,18 +12,17 @@ use std::sync::Arc;
 
 use rumqttc::{Packet, Publish, QoS, SubAck, SubscribeReasonCode, Unsubscribe};
 use serde::{Deserialize, Serialize};
+use tiertrack_intake::broker::copies::{ANY_OVERLAP, OLD, ids_for};
+use tiertrack_intake::broker::{ALL_TOPICS, Received};
 use tiertrack_intake::vocabulary::Vocabulary;
 use tiertrack_mapping::{includes, joined, overlap, without_overlap};
+use tiertrack_query::Version;
 use tokio::time::Instant;
 
-use super::Message;
 use super::broker::Version5;
-use super::copies::{ANY_OVERLAP, OLD, ids_for};
 use super::framing::{Outgoing, Terms};
 use super::refusals::Refusals;
 use crate::files::{self, Readers};
-
-pub const ALL_TOPICS: &str = "#";
 
 /// It outlives a connection and a restart, as the broker's session does.
 pub struct Subscriptions {
@@ -45,6 +44,8 @@ struct Session {
     /// Its queue may have copies, which only their ids tell from messages.
     has_ids: bool,
     tags: OldTags,
+    /// The version of the fleet that they were last worked out from.
+    fleet: Option<Version>,
 }
 
 /// The ids of release 0.4.0, which messages in the broker's queue may still carry. They do not say which filters overlap.
@@ -75,6 +76,9 @@ struct Link {
     is_in_line: bool,
     /// The broker has a session of which there is no record.
     is_unrecorded: bool,
+    is_resumed: bool,
+    /// Those that only another disk can have asked for.
+    assumed: Vec<String>,
 }
 
 impl Link {
@@ -114,8 +118,17 @@ impl Subscriptions {
             return Version5::InUse;
         }
         let wanted = without_overlap(self.own.iter().cloned().chain(vocabulary.mappings.filters()));
-        let is_shared = any_overlap(wanted.iter().chain(&self.session.all));
+        let forgotten = self.forgotten(vocabulary);
+        let is_shared = any_overlap(wanted.iter().chain(&self.session.all).chain(&forgotten));
         if is_shared && vocabulary.mappings.may_date_on_arrival() { Version5::Wanted } else { Version5::Needless }
+    }
+
+    /// MQTT cannot list a session's filters. So a disk that is new, or was away, assumes those of all the mappings that it has not seen.
+    fn forgotten(&self, vocabulary: &Vocabulary) -> Vec<String> {
+        let later = vocabulary.former_filters.iter().filter(|it| Some(it.0) > self.session.fleet);
+        let unseen = later.skip(self.session.fleet.is_some().into());
+        let wanted = unseen.flat_map(|it| joined(without_overlap(self.own.iter().chain(&it.1).cloned())));
+        wanted.filter(|filter| !self.session.all.contains(filter)).collect()
     }
 
     /// Whether the filters have been worked out from this.
@@ -129,11 +142,11 @@ impl Subscriptions {
         }
         self.session.has_ids = terms.has_ids;
         let is_unrecorded = is_resumed && self.session.all.is_empty();
-        self.link = Link { interrupted: self.session.unread.clone(), is_unrecorded, ..Link::default() };
+        self.link = Link { interrupted: self.session.unread.clone(), is_unrecorded, is_resumed, ..Link::default() };
     }
 
     /// Call when a connection ends, or cannot be made. Returns whether a refusal has ended it, and any complaint of that.
-    pub fn ended(&mut self, now: Instant, is_hang_up: bool) -> (bool, Option<Message>) {
+    pub fn ended(&mut self, now: Instant, is_hang_up: bool) -> (bool, Option<Received>) {
         let first = std::mem::take(&mut self.link.asking).into_iter().next().map(|(_, filter)| filter);
         // Nothing is gained by giving up the only one.
         let has_others = |filter: &String| self.link.needed.iter().any(|it| it != filter && !self.refusals.has(it));
@@ -169,6 +182,7 @@ impl Subscriptions {
 
     pub fn retained_are_taken(&mut self) {
         (self.session.unread, self.link.interrupted) = Default::default();
+        self.link.assumed.retain(|filter| !self.link.wanted.contains(filter));
     }
 
     /// Whether the session was being sent this retained message's topic before it was last asked for, and has had its own copy.
@@ -192,6 +206,7 @@ impl Subscriptions {
     }
 
     fn work_out(&mut self, vocabulary: Arc<Vocabulary>) {
+        let forgotten = if self.link.is_resumed { self.forgotten(&vocabulary) } else { Vec::new() };
         let Subscriptions { own, session, link, refusals, .. } = self;
         link.needed = own.iter().cloned().chain(vocabulary.mappings.filters()).collect();
         let parts = without_overlap(link.needed.iter().filter(|filter| !refusals.has(filter)).cloned());
@@ -206,7 +221,11 @@ impl Subscriptions {
         if std::mem::take(&mut link.is_unrecorded) {
             session.all.extend(parts.into_iter().chain(link.wanted.clone()));
         }
-        let is_new = |filter| session.unread.contains(filter) && !link.interrupted.contains(filter);
+        link.assumed.extend(forgotten.into_iter().filter(|filter| session.all.insert(filter.clone())));
+        session.fleet = Some(vocabulary.fleet);
+        let is_new = |filter| {
+            session.unread.contains(filter) && !link.interrupted.contains(filter) || link.assumed.contains(filter)
+        };
         link.had = session.all.iter().filter(|&filter| !is_new(filter) && !refusals.has(filter)).cloned().collect();
         let new = link.wanted.iter().filter(|filter| !is_within(&link.had, filter));
         session.unread = without_overlap(new.chain(&session.unread).filter(|it| !refusals.has(it)).cloned());
@@ -256,7 +275,7 @@ impl Subscriptions {
     }
 
     /// Returns any complaint. A mapping's filter may be granted at QoS 0, which is all that some brokers have.
-    pub fn answered(&mut self, now: Instant, reply: &SubAck) -> Option<Message> {
+    pub fn answered(&mut self, now: Instant, reply: &SubAck) -> Option<Received> {
         let link = &mut self.link;
         let filter = link.asking.remove(link.asking.iter().position(|it| it.0 == reply.pkid)?).1;
         link.is_in_line &= !link.asking.is_empty();
@@ -279,7 +298,7 @@ impl Subscriptions {
     }
 
     /// Those that it stood for are then asked for by themselves.
-    fn give_up(&mut self, now: Instant, filter: String) -> Option<Message> {
+    fn give_up(&mut self, now: Instant, filter: String) -> Option<Received> {
         self.refusals.note(now, &filter);
         self.link.asked.remove(&filter);
         self.link.vocabulary = None;
@@ -294,9 +313,9 @@ impl Subscriptions {
 }
 
 /// It is told of in an empty message, on the filter for a topic.
-fn complaint(filter: String, why: &str) -> Message {
+fn complaint(filter: String, why: &str) -> Received {
     tracing::warn!(filter, "MQTT: {why}");
-    (Publish::new(filter, QoS::AtMostOnce, ""), Some(why.to_owned()))
+    Received::complaint(filter, why.to_owned())
 }
 
 fn any_overlap<'a>(filters: impl Iterator<Item = &'a String> + Clone) -> bool {

@@ -1,8 +1,8 @@
 //! A depot's subscriptions, against a model of a broker that sends a copy for each filter.
 
+use tiertrack_intake::broker::copies::Originals;
 use tiertrack_mapping::Mappings;
 
-use super::super::copies::Originals;
 use super::super::refusals::ASK_AGAIN_AFTER;
 use super::*;
 
@@ -48,7 +48,7 @@ impl Site {
 
     /// Every message is alike, as a counter's pulses are.
     fn publish(&mut self) {
-        let message = Publish::new(TOPIC, QoS::AtMostOnce, "1");
+        let message = super::super::publication(Publish::new(TOPIC, QoS::AtMostOnce, "1"));
         let mut ids = Vec::from_iter(self.filters.iter().filter(|it| includes(it.0, TOPIC)).filter_map(|it| *it.1));
         if self.is_reversed {
             ids.reverse();
@@ -81,8 +81,8 @@ impl Site {
         panic!("the depot never stops asking");
     }
 
-    fn note(&mut self, complaint: Option<Message>) {
-        self.complaints.extend(complaint.map(|it| String::from_utf8_lossy(&it.0.topic).into_owned()));
+    fn note(&mut self, complaint: Option<Received>) {
+        self.complaints.extend(complaint.map(|it| String::from_utf8_lossy(&it.message.topic).into_owned()));
     }
 
     /// Returns whether the connection lasts.
@@ -186,7 +186,7 @@ fn copies_that_were_queued_under_the_ids_of_release_0_4_0_are_read_once() {
     assert!(depot.has_had_a_session() && depot.version_5(&vocabulary(&[])) == Version5::InUse);
     let are_copies = [[4096], [8192], [8192], [12288 | ANY_OVERLAP]].map(|mut ids| {
         depot.modernise(&mut ids);
-        originals.is_copy(&Publish::new(TOPIC, QoS::AtMostOnce, "1"), &ids)
+        originals.is_copy(&super::super::publication(Publish::new(TOPIC, QoS::AtMostOnce, "1")), &ids)
     });
     assert_eq!(are_copies, [false, true, false, false]);
 }

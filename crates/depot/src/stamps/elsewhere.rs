@@ -1,0 +1,43 @@
+//! A message may have counted where this log cannot see: at the depot that its sensor has just left, or in log that is out of reach.
+//!
+//! A reading with a stamp can be a repeat of one that is dated up to its [reach](Stamp::reach) earlier. So it is pending for that much
+//! longer after either, until the other side has been searched by its id.
+
+use tiertrack_protocol::Now;
+use tiertrack_query::{Found, Gap, Log, Millis, Stamp, Time};
+
+use super::Dater;
+use crate::{Depot, Incoming, IntakeError};
+
+impl<L: Log> Depot<L> {
+    /// Whether an earlier depot may have counted the same message under an earlier time.
+    pub(crate) fn may_repeat_across_move(&self, Incoming { sensor, time, .. }: Incoming, reach: Millis) -> bool {
+        let stay = self.latest_stay(sensor).filter(|it| it.left.is_none() && !it.earlier.is_empty());
+        stay.and_then(|it| it.came).is_some_and(|came| came < time && time <= came + reach)
+    }
+
+    /// The last gap that may have another sending of a message with this time.
+    pub(crate) fn gap_within_reach(&self, time: Time, reach: Millis) -> Option<Gap> {
+        self.log.gaps().into_iter().rfind(|&gap| gap.after < time + reach && time <= self.reach_of_gap(gap, reach))
+    }
+
+    /// The last time that a repeat of a reading in this gap is expected to have. A gateway's retries wait while its depot has no disk.
+    pub(crate) fn reach_of_gap(&self, gap: Gap, reach: Millis) -> Time {
+        let resets =
+            self.log.tip().facts.resets.iter().filter(|it| reach > 0 && (gap.after..=gap.to + reach).contains(&it.0));
+        resets.map(|it| it.1).fold(gap.newest, Time::max) + reach
+    }
+
+    /// Looks for another depot's reading by its message's id. The stamp has a number of its sensor here.
+    pub(crate) fn find_sending(&mut self, now: Now, mut reading: Incoming, stamp: Stamp) -> Result<Found, IntakeError> {
+        self.follow_pending()?;
+        self.search_for_stamped(now, [stamp].into_iter())?;
+        let is_repeat = Dater::new(self, now).recognise(&mut reading, stamp)?.is_repeat;
+        Ok(match self.log.find(self.numbering.all_of_name(reading.sensor), reading.time)? {
+            // Another mapping may have made another value of it.
+            Found::There(own) if is_repeat => Found::There(tiertrack_query::Logged { value: reading.value, ..own }),
+            Found::Absent => self.gap_within_reach(stamp.time, stamp.reach()).map_or(Found::Absent, Found::Lacks),
+            found => found,
+        })
+    }
+}

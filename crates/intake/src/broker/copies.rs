@@ -1,0 +1,123 @@
+//! Reads a message once, though the broker sends a copy for each filter that it matches.
+//!
+//! Two copies of a message without a time are just like two messages. But under MQTT 5 each carries the id that its filter was asked
+//! for with, and no filter brings a message twice. So a message is a copy if an equal one has just come by other filters alone.
+//! None is dropped on the strength of a copy that has not come, since a broker may send only one.
+//!
+//! An id says all that is needed of it, so a queue can be read after the filters have changed, and after the disk is lost:
+//!
+//! ```text
+//! 16 bits that stand for the filter │ 12 bits, of which one is set for each filter that it overlaps
+//! ```
+//!
+//! The second part keeps a message from before a filter was added from passing for the original of a later one. For that, those that
+//! the broker has get their new ids before any is added.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use ring::digest::{SHA256, digest};
+use serde::{Deserialize, Serialize};
+use tiertrack_mapping::overlap;
+
+use super::Publication;
+
+const OVERLAP_BITS: usize = 12;
+/// Makes an id one whose filter may overlap any other.
+pub const ANY_OVERLAP: usize = (1 << OVERLAP_BITS) - 1;
+/// Marks an id of release 0.4.0. Such ids go only with each other, since one may stand for the same filter as a new one.
+pub const OLD: usize = 1 << 28;
+/// A broker queues a message's copies together, so only a few other messages can come between them.
+const MOST_ORIGINALS: usize = 4096;
+
+/// The id for each of the filters that a session may have.
+pub fn ids_for(filters: &BTreeSet<String>) -> BTreeMap<&str, usize> {
+    let (mut numbers, mut taken) = (BTreeMap::new(), BTreeSet::from([0]));
+    for filter in filters {
+        let hash = crc32fast::hash(filter.as_bytes()) as u16;
+        let free = (hash..=u16::MAX).chain(0..hash).find(|&number| taken.insert(number));
+        numbers.insert(filter.as_str(), usize::from(free.unwrap_or(u16::MAX)));
+    }
+    let id = |(&filter, &number): (&&str, &usize)| {
+        let others = numbers.iter().filter(|it| *it.0 != filter && overlap(it.0, filter));
+        others.fold(number << OVERLAP_BITS, |id, (_, &other)| id | bit_of(other))
+    };
+    numbers.iter().map(|entry| (*entry.0, id(entry))).collect()
+}
+
+fn bit_of(number: usize) -> usize {
+    1 << (number % OVERLAP_BITS)
+}
+
+/// Whether one message can have come under both ids.
+fn go_together(one: usize, other: usize) -> bool {
+    let (own, others) = (one >> OVERLAP_BITS, other >> OVERLAP_BITS);
+    own != others && one & OLD == other & OLD && one & bit_of(others) != 0 && other & bit_of(own) != 0
+}
+
+/// A message that was read.
+#[derive(Serialize, Deserialize)]
+struct Original {
+    /// Of its topic and payload.
+    hash: [u8; 8],
+    /// Its own, and those of its copies so far.
+    ids: Vec<usize>,
+    #[serde(skip)]
+    is_old: bool,
+}
+
+/// The messages of which copies may yet come, oldest first.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Originals(VecDeque<Original>);
+
+impl Originals {
+    /// Call once for each message in turn, with the ids that it carries. A broker that sends no copies gives it all of them.
+    pub fn is_copy(&mut self, message: &Publication, ids: &[usize]) -> bool {
+        // A retained message comes only for the filter that has just been asked for.
+        if message.is_retained || ids.iter().all(|id| id & ANY_OVERLAP == 0) {
+            return false;
+        }
+        let whole = digest(&SHA256, &[&message.topic[..], &[0], &message.payload[..]].concat());
+        let hash = *whole.as_ref().first_chunk().expect("SHA-256 is long enough");
+        let lacks_it = |it: &Original| it.ids.iter().all(|&seen| ids.iter().all(|&id| go_together(seen, id)));
+        if let Some(original) = self.0.iter_mut().rfind(|it| it.hash == hash && lacks_it(it)) {
+            original.ids.extend(ids);
+            return true;
+        }
+        self.0.drain(..self.0.len().saturating_sub(MOST_ORIGINALS - 1));
+        self.0.push_back(Original { hash, ids: ids.to_vec(), is_old: false });
+        false
+    }
+
+    /// Forgets those from before the last call. The broker must have had ample time since to send their copies.
+    pub fn age(&mut self) {
+        self.0.retain_mut(|it| !std::mem::replace(&mut it.is_old, true));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each message is a filter, `a` or `b`, and a payload. Returns the payloads that are read.
+    fn read(messages: &str) -> String {
+        let (filters, mut originals) = (["dock/#", "+/door"].map(String::from).into(), Originals::default());
+        let ids = Vec::from_iter(ids_for(&filters).into_values());
+        let is_read = |(filter, payload): &(&str, &str)| {
+            let message =
+                Publication { topic: "dock/door".into(), payload: payload.to_string().into(), ..Default::default() };
+            !originals.is_copy(&message, &[ids[usize::from(*filter == "b")]])
+        };
+        messages.split(' ').map(|it| it.split_at(1)).filter(is_read).map(|it| it.1).collect()
+    }
+
+    #[test]
+    fn a_message_is_read_once_whichever_of_its_copies_come_and_in_any_order() {
+        for messages in ["a1 a1 a0", "b1 b1 b0", "a1 b1 a1 b1 a0 b0", "b1 a1 a1 b1 b0", "a1 a1 a0 b1 b1 b0"] {
+            assert_eq!(read(messages), "110", "{messages}");
+        }
+    }
+}

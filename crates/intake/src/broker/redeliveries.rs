@@ -1,0 +1,315 @@
+//! Gives each of a broker's messages the [ids](tiertrack_query::MessageId) by which the log knows it when it is sent again.
+//!
+//! A message that comes again has the same packet id and bytes, and is marked as a repeat. But a broker may use an id again once it has the
+//! acknowledgement. So a ping follows that, and its answer **settles** the message: no later one is a repeat of it. Until then a new message
+//! with the same id and bytes cannot be told from a repeat, if the broker is one that uses ids again at once.
+//!
+//! The verdict on each [copy](super::copies) is kept until it is settled, and so are the messages of which copies may yet come. A repeat
+//! is therefore judged as it was before, and a copy is known after a restart.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{MessageId, Time};
+
+use super::Publication;
+use super::copies::{ANY_OVERLAP, Originals};
+use crate::Files;
+use crate::delivery::Ids;
+
+pub const FILE: &str = "mqtt-session";
+/// Equal messages under one packet id are counted among the last so many, or twice as many.
+const MOST_COUNTED: usize = 4096;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Saved {
+    /// All that had come by this time are settled.
+    pub settled_to: Time,
+    /// The same for single packet ids, where it is later.
+    pub ids_settled_to: BTreeMap<u16, Time>,
+    /// By packet id, for those that came by filters which overlap: the checksum, when it came, and whether it is a copy.
+    pub verdicts: BTreeMap<u16, (u32, Time, bool)>,
+    pub originals: Originals,
+    /// The broker has been seen not to go round all the ids.
+    pub reuses_ids: bool,
+}
+
+impl Saved {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let bytes = postcard::to_stdvec(self).expect("integers always serialise");
+        [&crc32fast::hash(&bytes).to_le_bytes(), &bytes[..]].concat()
+    }
+}
+
+/// What follows the checksum, if that is right.
+pub fn checked(file: &[u8]) -> Option<&[u8]> {
+    file.split_first_chunk().filter(|(sum, it)| crc32fast::hash(it).to_le_bytes() == **sum).map(|it| it.1)
+}
+
+/// Messages that are acknowledged together.
+#[derive(Default)]
+struct Round {
+    /// When the last came.
+    at: Time,
+    /// Their packet ids, unless a new message has come on this connection. A broker sends all its repeats before that.
+    repeats: Vec<u16>,
+    follows_all_repeats: bool,
+}
+
+#[derive(Default)]
+struct Connection {
+    pings_sent: u64,
+    pings_answered: u64,
+    /// That of the last new message.
+    last_id: Option<u16>,
+    /// What has yet to be acknowledged, and what has been, with the number of the ping that follows that.
+    round: Option<Round>,
+    unsettled: VecDeque<(u64, Round)>,
+    wants_ping: bool,
+    /// How many new messages have had each packet id and checksum, in an older half and a newer.
+    counts: [HashMap<(u16, u32), u16>; 2],
+}
+
+#[derive(Default)]
+pub struct Redeliveries {
+    saved: Saved,
+    connection: Connection,
+    /// No later message comes at an earlier time, whatever the clock says.
+    earliest: Time,
+    /// A message whose repeat only its id would show has come since the start, and since the last save.
+    is_in_use: bool,
+    has_unsaved_verdicts: bool,
+    is_outdated: bool,
+    has_aged: bool,
+}
+
+impl Redeliveries {
+    pub fn open(files: &dyn Files) -> io::Result<Redeliveries> {
+        let saved = files.read(FILE)?.and_then(|file| postcard::from_bytes::<Saved>(checked(&file)?).ok());
+        let (is_in_use, saved) = (saved.is_some(), saved.unwrap_or_default());
+        let earliest = saved.ids_settled_to.values().fold(saved.settled_to, |a, &b| a.max(b)) + 1;
+        Ok(Redeliveries { saved, earliest, is_in_use, ..Redeliveries::default() })
+    }
+
+    pub fn connected(&mut self, is_resumed: bool, now: Time) {
+        (self.connection, self.earliest) = (Connection::default(), now.max(self.earliest + 1));
+        if !is_resumed {
+            (self.saved, self.is_outdated) = (Saved { settled_to: self.earliest - 1, ..Saved::default() }, true);
+        }
+    }
+
+    pub fn reuses_ids(&self) -> bool {
+        self.saved.reuses_ids
+    }
+
+    /// Call for each message in turn, with the ids of the subscriptions that brought it. Returns `None` if it is a copy of an earlier one.
+    pub(super) fn came(&mut self, message: &Publication, filters: &[usize], now: Time) -> Option<Ids> {
+        let Some(id) = message.packet_id else {
+            return (!self.saved.originals.is_copy(message, filters)).then(Ids::default);
+        };
+        let (at, Redeliveries { saved, connection, .. }) = (now.max(self.earliest), &mut *self);
+        let (checksum, is_marked) = (checksum_of(&message.topic, &message.payload), message.is_marked);
+        let mut count = connection.counts.iter().rev().find_map(|it| it.get(&(id, checksum)).copied()).unwrap_or(0);
+        if !is_marked {
+            saved.reuses_ids |= connection.last_id.replace(id).is_some_and(|last| id <= last && last < u16::MAX / 2);
+            saved.ids_settled_to.insert(id, at - 1);
+            if connection.counts[1].len() >= MOST_COUNTED {
+                connection.counts = [std::mem::take(&mut connection.counts[1]), HashMap::new()];
+            }
+            connection.counts[1].insert((id, checksum), count.wrapping_add(1));
+        } else {
+            count = count.saturating_sub(1);
+        }
+        let round = connection.round.get_or_insert_default();
+        (round.at, round.follows_all_repeats) = (at, connection.last_id.is_some());
+        round.repeats.extend((!round.follows_all_repeats).then_some(id));
+
+        let own = saved.ids_settled_to.get(&id).filter(|_| is_marked);
+        let settled_to = own.map_or(saved.settled_to, |&it| it.max(saved.settled_to));
+        let known = saved.verdicts.remove(&id).filter(|it| is_marked && it.0 == checksum && it.1 > settled_to);
+        let may_be_copied = filters.iter().any(|it| it & ANY_OVERLAP != 0);
+        let verdict = known.map(|it| it.2).or_else(|| may_be_copied.then(|| saved.originals.is_copy(message, filters)));
+        saved.verdicts.extend(verdict.map(|is_copy| (id, (checksum, at, is_copy))));
+        self.has_unsaved_verdicts |= verdict.is_some();
+        self.is_outdated |= self.saved.reuses_ids;
+        self.earliest = at;
+        let hash = short(checksum);
+        let timed = MessageId::Packet { id, hash: hash.wrapping_add(count) };
+        (verdict != Some(true))
+            .then_some(Ids { timed, untimed: MessageId::Delivery { id, hash, is_marked, settled_to, at } })
+    }
+
+    /// Call when a message has been read whose repeat or copy only its ids would show.
+    pub fn note_use(&mut self) {
+        (self.is_in_use, self.connection.wants_ping) = (true, true);
+    }
+
+    /// Call when all that have come are acknowledged, which must be before the next ping.
+    pub fn acknowledged(&mut self) {
+        if let Some(round) = self.connection.round.take() {
+            self.earliest = round.at + 1;
+            self.connection.unsettled.push_back((self.connection.pings_sent + 1, round));
+        }
+    }
+
+    pub fn wants_ping(&self) -> bool {
+        let Connection { wants_ping, unsettled, pings_sent, .. } = &self.connection;
+        *wants_ping && unsettled.back().is_some_and(|it| it.0 > *pings_sent)
+    }
+
+    pub fn ping_sent(&mut self) {
+        self.connection.pings_sent += 1;
+        self.connection.wants_ping &= self.connection.round.is_some();
+    }
+
+    pub fn ping_answered(&mut self) {
+        let Redeliveries { saved, connection, .. } = self;
+        connection.pings_answered = connection.pings_sent.min(connection.pings_answered + 1);
+        while let Some((_, round)) = connection.unsettled.pop_front_if(|it| it.0 <= connection.pings_answered) {
+            for id in round.repeats {
+                saved.ids_settled_to.entry(id).and_modify(|it| *it = round.at.max(*it)).or_insert(round.at);
+            }
+            saved.settled_to = if round.follows_all_repeats { round.at } else { saved.settled_to };
+            self.is_outdated = true;
+        }
+        saved.ids_settled_to.retain(|_, time| *time > saved.settled_to);
+        saved.verdicts.retain(|_, it| it.1 > saved.settled_to);
+    }
+
+    /// See [`Originals::age`].
+    pub fn age(&mut self) {
+        self.is_outdated |= !self.saved.originals.is_empty();
+        self.has_aged = true;
+        self.saved.originals.age();
+    }
+
+    /// Whether it must be saved before messages are logged whose copies only it can tell.
+    pub fn has_unsaved_verdicts(&self) -> bool {
+        self.has_unsaved_verdicts && self.connection.wants_ping
+    }
+
+    /// What is settled matters at once only if the broker uses ids again at once. Another takes thousands of messages to come round.
+    pub fn needs_tidying(&self) -> bool {
+        self.is_in_use && self.is_outdated && (self.saved.reuses_ids || self.has_aged)
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.saved.to_bytes()
+    }
+
+    /// A failure to tidy is put right by the next save.
+    pub fn note_save(&mut self, has_worked: bool) {
+        (self.is_outdated, self.has_aged) = (false, false);
+        self.has_unsaved_verdicts &= !has_worked;
+    }
+}
+
+pub fn checksum_of(topic: &[u8], payload: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    [topic, &[0], payload].into_iter().for_each(|part| hasher.update(part));
+    hasher.finalize()
+}
+
+/// It has only to tell apart messages that share a packet id, a sensor and a moment.
+pub fn short(checksum: u32) -> u16 {
+    (checksum ^ checksum >> 16) as u16
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::Stamp;
+
+    use super::super::copies::ids_for;
+    use super::*;
+    use crate::MemoryFiles;
+
+    fn pulse(id: u16, is_marked: bool) -> Publication {
+        Publication {
+            topic: "dock/door".into(),
+            payload: "1".into(),
+            packet_id: Some(id),
+            is_marked,
+            is_retained: false,
+        }
+    }
+
+    fn stamp(known: &mut Redeliveries, message: Publication) -> Stamp {
+        Stamp { id: known.came(&message, &[], 1000).unwrap().untimed, ..Stamp::default() }
+    }
+
+    fn after_a_restart(known: &Redeliveries) -> Redeliveries {
+        let files = MemoryFiles::default();
+        files.replace(FILE, &known.to_bytes()).unwrap();
+        let mut known = Redeliveries::open(&files).unwrap();
+        known.connected(true, 2000);
+        known
+    }
+
+    /// It has acknowledged a message with the id 7, and only an earlier ping has been answered.
+    fn after_one_message() -> (Redeliveries, Stamp) {
+        let mut known = Redeliveries::default();
+        known.ping_sent();
+        let first = stamp(&mut known, pulse(7, false));
+        known.note_use();
+        known.acknowledged();
+        known.ping_answered();
+        (known, first)
+    }
+
+    fn settle(known: &mut Redeliveries) {
+        known.acknowledged();
+        known.ping_sent();
+        known.ping_answered();
+    }
+
+    #[test]
+    fn only_a_marked_message_whose_acknowledgement_may_not_have_arrived_is_a_repeat() {
+        let (mut known, first) = after_one_message();
+        let is_repeat = |known: &Redeliveries, message| stamp(&mut after_a_restart(known), message).is_of_same(&first);
+        assert!(is_repeat(&known, pulse(7, true)));
+        assert!(!is_repeat(&known, pulse(7, false)));
+        assert!(!is_repeat(&known, Publication { payload: "0".into(), ..pulse(7, true) }));
+        assert!(known.wants_ping());
+        settle(&mut known);
+        assert!(!is_repeat(&known, pulse(7, true)));
+    }
+
+    #[test]
+    fn a_repeat_is_settled_by_itself_since_more_may_follow_it() {
+        let (mut known, first) = after_one_message();
+        let second = stamp(&mut known, pulse(8, false));
+        known.connected(true, 1000);
+        assert!(stamp(&mut known, pulse(7, true)).is_of_same(&first));
+        settle(&mut known);
+        assert!(stamp(&mut after_a_restart(&known), pulse(8, true)).is_of_same(&second));
+        assert!(!stamp(&mut after_a_restart(&known), pulse(7, true)).is_of_same(&first));
+    }
+
+    #[test]
+    fn a_new_message_under_the_last_ones_id_is_no_repeat_of_that_though_the_connection_ends_before_it_is_taken() {
+        let (mut known, first) = after_one_message();
+        let second = stamp(&mut known, pulse(7, false));
+        assert!(known.needs_tidying());
+        let mut known = after_a_restart(&known);
+        let again = stamp(&mut known, pulse(7, true));
+        assert!(again.is_of_same(&second) && !again.is_of_same(&first) && known.reuses_ids());
+    }
+
+    #[test]
+    fn equal_messages_count_once_each_wherever_a_crash_falls_among_their_copies() {
+        let filters = ["dock/#", "+/door"].map(String::from).into();
+        let ids = Vec::from_iter(ids_for(&filters).into_values());
+        for (seen, acknowledged) in (1..=6).flat_map(|seen| (0..=seen).map(move |it| (seen, it))) {
+            let mut known = Redeliveries::default();
+            for (first, last, is_again) in [(1, seen, false), (acknowledged + 1, 6, true)] {
+                known = after_a_restart(&known);
+                for no in first..=last {
+                    let is_copy =
+                        known.came(&pulse(no, is_again && no <= seen), &[ids[usize::from(no % 2)]], 0).is_none();
+                    assert_eq!(is_copy, no % 2 == 0, "{no}, after {seen} and {acknowledged}");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! One machine's intake, driven as the daemon drives it.
+
+use std::sync::Arc;
+
+use tiertrack_depot::{IntakeError, Receipt};
+use tiertrack_intake::broker::{Listener, Publication, Received};
+use tiertrack_intake::{Delivery, Files, Form, Intake, MemoryFiles};
+
+use crate::clock::Instant;
+use crate::site::Site;
+
+#[derive(Default)]
+pub struct Door {
+    pub files: Arc<MemoryFiles>,
+    /// While its process runs, which has this boot.
+    running: Option<(u64, Intake, Listener)>,
+    /// What has come from its broker, and has yet to be taken. `None` while it is not connected.
+    pub held: Option<Vec<(usize, Received)>>,
+}
+
+impl Door {
+    pub fn with(files: &MemoryFiles) -> Door {
+        Door { files: files.copy().into(), ..Door::default() }
+    }
+
+    /// Follows its process, which may have started or stopped. Returns whether that takes messages.
+    pub fn tend(&mut self, site: &mut Site, at: Instant) -> bool {
+        let (now, boot) = (site.clock.now(at), site.boot);
+        if self.running.as_ref().is_some_and(|it| it.0 != boot || site.process.is_none()) {
+            *self = Door::with(&self.files);
+        }
+        let Some(depot) = &mut site.process else { return false };
+        let (_, intake, _) = self.running.get_or_insert_with(|| {
+            depot.note_queue_taken(0);
+            let intake = Intake::open(self.files.clone(), depot, now).expect("memory can be read");
+            (boot, intake, Listener::open(&*self.files, Vec::new(), None).expect("memory can be read"))
+        });
+        intake.tend(depot, now);
+        at >= site.warm_at && depot.check_ready().is_ok()
+    }
+
+    /// Whether its power has gone in a write, so that it has said nothing since.
+    pub fn has_failed(&self, site: &Site) -> bool {
+        self.files.has_failed() || site.log().failed
+    }
+
+    pub fn has(&self, sensor: &str) -> bool {
+        self.running.as_ref().is_some_and(|it| it.1.vocabulary().is_sensor(sensor))
+    }
+
+    pub fn post(
+        &mut self,
+        site: &mut Site,
+        at: Instant,
+        form: Form,
+        (body, key): (String, Option<&str>),
+    ) -> Option<Receipt> {
+        let (now, depot, (_, intake, _)) = (site.clock.now(at), site.process.as_mut()?, self.running.as_mut()?);
+        let request = (body.into(), key.map(str::as_bytes));
+        let delivery = Delivery::of_request(form, request, depot.date(now), intake.vocabulary()).ok()?;
+        intake.take(depot, now, &delivery).ok().map(|it| it.receipt)
+    }
+
+    pub fn connect(&mut self, site: &Site, at: Instant) {
+        if let (Some((_, _, listener)), Some(depot)) = (&mut self.running, &site.process) {
+            listener.redeliveries.connected(true, depot.date(site.clock.now(at)));
+            self.held = Some(Vec::new());
+        }
+    }
+
+    pub fn receive(&mut self, site: &Site, at: Instant, (message, publication): (usize, Publication)) {
+        if let (Some((_, _, listener)), Some(depot), Some(held)) = (&mut self.running, &site.process, &mut self.held) {
+            held.extend(listener.came(publication, &[], depot.date(site.clock.now(at))).map(|it| (message, it)));
+        }
+    }
+
+    /// Takes what is held. Returns each message that may be acknowledged, with its packet id and whether it is a dead letter.
+    pub fn take_held(&mut self, site: &mut Site, at: Instant) -> Result<Vec<(usize, Option<u16>, bool)>, IntakeError> {
+        let (Some((_, intake, listener)), Some(depot), Some(held)) =
+            (&mut self.running, &mut site.process, &mut self.held)
+        else {
+            return Ok(Vec::new());
+        };
+        let (now, all) = (site.clock.now(at), Vec::from_iter(held.iter().map(|it| it.1.clone())));
+        if all.is_empty() {
+            return Ok(Vec::new());
+        }
+        let group = listener.read(&all, intake.vocabulary(), depot.date(now));
+        save(listener, &self.files);
+        let receipt = intake.take(depot, now, &group.delivery)?.receipt;
+        let troubles = listener.troubles(&all, group, receipt).0;
+        listener.redeliveries.acknowledged();
+        Ok(held
+            .drain(..)
+            .zip(troubles)
+            .map(|((no, it), trouble)| (no, it.message.packet_id, trouble.is_some()))
+            .collect())
+    }
+
+    /// A ping goes after the acknowledgements, and is answered. The broker has nothing more if it `is_quiet`.
+    pub fn ping(&mut self, site: &mut Site, is_quiet: bool) {
+        if let (Some((_, intake, listener)), Some(depot)) = (&mut self.running, &mut site.process) {
+            listener.redeliveries.ping_sent();
+            listener.redeliveries.ping_answered();
+            save(listener, &self.files);
+            if is_quiet {
+                depot.note_queue_taken(intake.vocabulary().last_move);
+            }
+        }
+    }
+}
+
+fn save(listener: &mut Listener, files: &MemoryFiles) {
+    let has_worked = listener.unsaved().iter().all(|(name, bytes)| files.replace(name, bytes).is_ok());
+    listener.saved(has_worked);
+}

@@ -1,0 +1,413 @@
+//! Depots with their intake, their brokers and their gateways, in a simulated network.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use fastrand::Rng;
+use tiertrack_depot::IntakeError;
+use tiertrack_intake::MemoryFiles;
+use tiertrack_query::{Log, Millis, Time};
+use tiertrack_root::{Change, Command};
+
+use super::super::fixtures::{count, hushed, now};
+use super::broker::Broker;
+use super::devices::{Placing, WAYS, Way};
+use super::door::Door;
+use super::oracle::{self, Excuse, Message};
+use crate::action::Action;
+use crate::net::Host;
+use crate::plan::Plan;
+use crate::roster::Node;
+use crate::world::World;
+
+pub const DEPOTS: usize = 3;
+const TICK: Millis = 50;
+/// A message this near a change may go by either side of it.
+const AROUND_A_CHANGE: Millis = 2500;
+
+/// A request that a gateway has yet to make.
+struct Request {
+    message: usize,
+    due_at: Time,
+    /// The time that it states.
+    time: Time,
+}
+
+pub struct Scene {
+    pub world: World,
+    pub rng: Rng,
+    pub doors: BTreeMap<Node, Door>,
+    backups: BTreeMap<usize, MemoryFiles>,
+    pub brokers: Vec<Broker>,
+    /// Every depot is sent what has a time of its own, as by one broker.
+    pub is_shared: bool,
+    /// Of each sending and acknowledgement, in a hundred.
+    pub losses: u32,
+    pub excuses_known_issues: bool,
+    has_branches: bool,
+    /// Each with when it was applied.
+    placings: Vec<(Time, Placing)>,
+    pub messages: Vec<Message>,
+    requests: Vec<Request>,
+    /// By message, each machine that has acknowledged it, and whether that has since lost its disk.
+    holders: BTreeMap<usize, Vec<Node>>,
+    /// The requests that came again to a depot which had yet to hear of their devices, and when.
+    kept_repeats: Vec<(usize, Time)>,
+    /// Where each way's device is heard, whether or not it is in the fleet.
+    sites: [usize; WAYS.len()],
+}
+
+impl Scene {
+    pub fn new(seed: u64, placing: Placing) -> Result<Scene> {
+        let plan = Plan { seed, ..Plan::quiet(&[2, 1], 1, [("q0".into(), count(60_000))].into()) };
+        let mut world = hushed(plan);
+        world.has_own_checker = true;
+        let (doors, backups, messages, requests, holders, placings) = Default::default();
+        let (rng, brokers) = (Rng::with_seed(seed), (0..DEPOTS).map(|_| Broker::new(false)).collect());
+        let (is_shared, losses, sites) = (false, 0, [0; WAYS.len()]);
+        let mut scene = Scene {
+            world,
+            rng,
+            doors,
+            backups,
+            brokers,
+            is_shared,
+            losses,
+            excuses_known_issues: false,
+            has_branches: false,
+            placings,
+            messages,
+            requests,
+            holders,
+            kept_repeats: Vec::new(),
+            sites,
+        };
+        scene.apply(placing)?;
+        scene.run_for(8000).map(|()| scene)
+    }
+
+    pub fn now(&self) -> Time {
+        now(&self.world)
+    }
+
+    pub fn placing(&self) -> Placing {
+        self.placings.last().map(|it| it.1.clone()).unwrap_or_default()
+    }
+
+    pub fn apply(&mut self, placing: Placing) -> Result<()> {
+        let (fleet, time) = (placing.fleet(self.world.plan.roster.fleet()), self.world.control.time(self.world.now));
+        self.world
+            .note(format_args!("== the devices are at {:?}, under mappings {}", placing.devices, placing.mappings));
+        let change = Command::Admin { who: "operator".into(), time, change: Change::ApplyFleet(fleet.into()) };
+        self.world.control.administer(self.world.now, change, None);
+        for (site, place) in self.sites.iter_mut().zip(placing.devices) {
+            *site = place.map_or(*site, |it| it.0);
+        }
+        self.placings.push((self.now(), placing));
+        self.run_for(TICK)
+    }
+
+    pub fn change(&mut self, change: impl FnOnce(&mut Placing)) -> Result<()> {
+        let mut placing = self.placing();
+        change(&mut placing);
+        self.apply(placing)
+    }
+
+    /// Has a device send a value under a time, and returns the message's number.
+    pub fn send(&mut self, way: Way, value: i64, time: Time) -> usize {
+        let (message, sent_at, own) = (self.messages.len(), self.now(), self.sites[way as usize]);
+        self.world.note(format_args!("== message {message} is {way:?} {value}, for d{own}"));
+        let (arrived_at, is_owed, may_count, place, excuses) = Default::default();
+        self.messages.push(Message { way, value, sent_at, arrived_at, is_owed, may_count, place, excuses });
+        if !way.is_by_broker() {
+            self.send_again(message, 0, time);
+        }
+        for depot in (0..DEPOTS).filter(|&it| way.is_by_broker() && (it == own || self.is_shared && way == Way::Timed))
+        {
+            self.brokers[depot].publish(message, way.sensor(), way.text(value, time, message));
+        }
+        message
+    }
+
+    /// A gateway makes a request again, or a frame is heard again under another `time`.
+    pub fn send_again(&mut self, message: usize, after: Millis, time: Time) {
+        self.requests.push(Request { message, due_at: self.now() + after, time });
+    }
+
+    /// Does it to the machine's other files too.
+    pub fn act(&mut self, action: Action) -> Result<()> {
+        self.has_branches |= matches!(action, Action::Wipe { .. } | Action::Restore { .. } | Action::Displace { .. });
+        match action {
+            Action::Backup { depot } => {
+                let files = self.door(Node::Depot(depot)).files.copy();
+                self.backups.insert(depot, files);
+            }
+            Action::Wipe { depot } | Action::Restore { depot } => {
+                self.note_loss(Node::Depot(depot))?;
+                let backup = self.backups.get(&depot).filter(|_| matches!(action, Action::Restore { .. }));
+                self.doors.insert(Node::Depot(depot), backup.map_or_else(Door::default, Door::with));
+            }
+            Action::Displace { depot } => {
+                self.note_loss(Node::Copy(depot))?;
+                let own = self.door(Node::Depot(depot)).files.clone();
+                self.doors.insert(Node::Copy(depot), Door::with(self.backups.get(&depot).unwrap_or(&own)));
+            }
+            Action::StopCopy { depot } => self.note_loss(Node::Copy(depot))?,
+            _ => {}
+        }
+        self.world.act(action).and_then(|()| self.tend_doors())
+    }
+
+    pub fn door(&mut self, node: Node) -> &mut Door {
+        self.doors.entry(node).or_default()
+    }
+
+    /// What a disk has acknowledged is safe only if it counts there, in log that a hub has.
+    fn note_loss(&mut self, node: Node) -> Result<()> {
+        let depot = node.depot().expect("only a depot has such a disk");
+        if node == Node::Copy(depot) && !self.world.copies.contains_key(&depot) {
+            return Ok(());
+        }
+        let source = self.world.control.answers(self.world.now, None)?.sources.remove(depot);
+        let (site, is_current) = (self.world.site(node), |it: &&tiertrack_depot::Depot<_>| {
+            source.log.as_deref() == Some(&it.log_id().to_string())
+        });
+        let copied_to = source.copied_to.filter(|_| site.process.as_ref().filter(is_current).is_some());
+        let mut safe = oracle::counted_in(&self.world, depot, site.log())?;
+        safe.retain(|it| Some(it.logged_at) <= copied_to);
+        for (&no, _) in self.holders.iter().filter(|it| it.1.contains(&node)) {
+            let (way, value) = (self.messages[no].way, self.messages[no].value);
+            let equal = self.messages.iter().filter(|it| (it.way, it.value) == (way, value)).count();
+            if safe.iter().filter(|it| (&it.sensor, it.value) == (&way.sensor(), value)).count() < equal {
+                self.messages[no].excuses.push(Excuse::DiskLost);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn crash_broker(&mut self, depot: usize) {
+        self.world.note(format_args!("== the broker of d{depot} crashes"));
+        let before = Vec::from_iter(self.brokers[depot].waiting());
+        self.brokers[depot].crash();
+        let after = Vec::from_iter(self.brokers[depot].waiting());
+        let is_untimed = |no: &usize| self.messages[*no].way == Way::Untimed;
+        // A change that it has forgotten leaves the next looking like the last.
+        let forgotten = before.iter().filter(|no| !after.contains(no) && self.messages[**no].way == Way::Changes);
+        let next =
+            forgotten.flat_map(|&no| (no..self.messages.len()).filter(|&it| self.messages[it].way == Way::Changes));
+        for no in Vec::from_iter(after.iter().copied().filter(is_untimed).chain(next)) {
+            self.messages[no].excuses.push(Excuse::BrokerCrashed);
+        }
+        self.door(Node::Depot(depot)).held = None;
+    }
+
+    pub fn run_for(&mut self, millis: Millis) -> Result<()> {
+        for _ in 0..millis / TICK {
+            self.world.run_for(TICK)?;
+            self.tend_doors()?;
+            (0..DEPOTS).try_for_each(|depot| self.serve_broker(depot))?;
+            let now = self.now();
+            for request in Vec::from_iter(self.requests.extract_if(.., |it| it.due_at <= now)) {
+                if !self.post(&request)? {
+                    self.requests.push(Request { due_at: now + self.rng.i64(200..3000), ..request });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn tend_doors(&mut self) -> Result<()> {
+        let copies = Vec::from_iter(self.world.copies.keys().map(|&depot| Node::Copy(depot)));
+        (0..DEPOTS).map(Node::Depot).chain(copies).for_each(|node| _ = self.is_open(node));
+        Ok(())
+    }
+
+    /// Whether it takes messages. One whose power has gone in a write is stopped.
+    fn is_open(&mut self, node: Node) -> bool {
+        let (at, door) = (self.world.now, self.doors.entry(node).or_default());
+        let is_open = door.tend(self.world.site_mut(node), at);
+        if door.has_failed(self.world.site(node)) {
+            self.world.note(format_args!("{node} loses power"));
+            *door = Door::with(&door.files);
+            self.world.stop(node, Host::Off);
+            self.world.survey_paths();
+            return false;
+        }
+        is_open
+    }
+
+    fn is_lost(&mut self) -> bool {
+        self.rng.u32(0..100) < self.losses
+    }
+
+    /// Returns whether the gateway has had a reply.
+    fn post(&mut self, &Request { message, time, .. }: &Request) -> Result<bool> {
+        let Message { way, value, .. } = self.messages[message];
+        let depot = self.sites[way as usize];
+        let has_copy = self.world.copies.get(&depot).is_some_and(|it| it.site.process.is_some());
+        let node = if has_copy && self.rng.bool() { Node::Copy(depot) } else { Node::Depot(depot) };
+        if !self.is_open(node) {
+            return Ok(false);
+        }
+        let (at, key, door) = (self.world.now, format!("key {message}"), self.doors.entry(node).or_default());
+        let (is_known, body) = (door.has(&way.sensor()), way.text(value, time, message));
+        let receipt =
+            door.post(self.world.site_mut(node), at, way.form(), (body, (way != Way::Frames).then_some(&key)));
+        self.world.note(format_args!("{node} is sent message {message}: {receipt:?}"));
+        self.note_arrival(message, node, is_known);
+        let Some(receipt) = receipt.filter(|_| self.is_open(node) && !self.is_lost()) else { return Ok(false) };
+        self.note_acknowledgement(message, node, !receipt.rejected.is_empty());
+        Ok(true)
+    }
+
+    fn serve_broker(&mut self, depot: usize) -> Result<()> {
+        let (node, at) = (Node::Depot(depot), self.world.now);
+        let is_open = self.is_open(node);
+        if self.door(node).held.is_none() {
+            self.brokers[depot].disconnect();
+            if !is_open || self.rng.u32(0..10) > 0 {
+                return Ok(());
+            }
+            self.doors.entry(node).or_default().connect(self.world.site(node), at);
+        }
+        for (message, publication) in self.brokers[depot].send() {
+            let Message { way, value, .. } = self.messages[message];
+            let is_like = |it: &Message| (it.way, it.value) == (way, value);
+            // The last connection may have ended before it came, or before it was logged.
+            if publication.is_marked && self.brokers[depot].reuses_ids && self.messages[..message].iter().any(is_like) {
+                self.messages[message].excuses.push(Excuse::IdReused);
+            }
+            if self.is_lost() {
+                self.door(node).held = None;
+            }
+            self.doors.entry(node).or_default().receive(self.world.site(node), at, (message, publication));
+        }
+        if !is_open {
+            return Ok(());
+        }
+        let held = Vec::from_iter(self.door(node).held.iter().flatten().map(|it| it.0));
+        let known = Vec::from_iter(held.iter().map(|&no| self.doors[&node].has(&self.messages[no].way.sensor())));
+        let taken = self.doors.entry(node).or_default().take_held(self.world.site_mut(node), at);
+        if !held.is_empty() {
+            self.world.note(format_args!("{node} takes {held:?} from its broker: {taken:?}"));
+        }
+        held.into_iter().zip(known).for_each(|(message, is_known)| self.note_arrival(message, node, is_known));
+        let taken = match taken {
+            _ if !self.is_open(node) => return Ok(()),
+            Ok(taken) => taken,
+            Err(IntakeError::Log(error)) => bail!("{node} cannot log, though nothing is wrong with its disk: {error}"),
+            Err(_) => return Ok(()),
+        };
+        for (message, id, is_dead_letter) in taken {
+            if self.is_lost() {
+                self.door(node).held = None;
+            }
+            if self.door(node).held.is_some() {
+                self.brokers[depot].acknowledge(id);
+                self.note_acknowledgement(message, node, is_dead_letter);
+            }
+        }
+        if self.door(node).held.as_ref().is_some_and(Vec::is_empty) && self.rng.bool() {
+            let is_quiet = self.brokers[depot].is_empty();
+            self.doors.entry(node).or_default().ping(self.world.site_mut(node), is_quiet);
+        }
+        Ok(())
+    }
+
+    /// What has been in force for a way's device, unless that has changed since shortly before `time`.
+    fn in_force_since(&self, way: Way, time: Time) -> Option<(Option<(usize, usize)>, i64)> {
+        let state = |it: &(Time, Placing)| (it.1.devices[way as usize], it.1.mappings);
+        let first = self.placings.iter().rposition(|it| it.0 <= time - AROUND_A_CHANGE)?;
+        Some(state(&self.placings[first])).filter(|&own| self.placings[first..].iter().all(|it| state(it) == own))
+    }
+
+    fn note_arrival(&mut self, no: usize, node: Node, is_known: bool) {
+        let (&Message { way, sent_at, .. }, now) = (&self.messages[no], self.now());
+        let first = self.placings.iter().rposition(|it| it.0 <= sent_at - AROUND_A_CHANGE).unwrap_or(0);
+        let was_in_fleet = self.placings[first..].iter().any(|it| it.1.devices[way as usize].is_some());
+        let layout = self.world.site(node).process.as_ref().and_then(|it| it.layout());
+        let is_up_to_date = layout.is_some_and(|it| it.fleet == self.world.control.state.catalog().fleet_version);
+        // A depot goes by the labels and mappings that it has for a sensor that it knows.
+        let place = self.in_force_since(way, sent_at).filter(|_| is_up_to_date || !is_known);
+        let place = place.and_then(|(place, mappings)| place.map(|(depot, owner)| (depot, owner, mappings)));
+        // A retirement takes effect when the depot hears of it.
+        let heard = &self.world.site(node).log().tip().facts.heard;
+        let was_unheard = heard.last().is_some_and(|it| it.0 >= sent_at);
+        let is_repeat = self.messages[no].arrived_at.is_some() && !way.is_by_broker();
+        self.kept_repeats.extend((is_repeat && !is_known).then_some((no, now)));
+        let message = &mut self.messages[no];
+        message.may_count |= was_in_fleet || is_known || was_unheard;
+        if place.is_none_or(|it| node.depot() == Some(it.0)) {
+            message.place =
+                if message.arrived_at.is_none() { place } else { message.place.filter(|_| message.place == place) };
+            message.arrived_at.get_or_insert(now);
+        }
+    }
+
+    fn note_acknowledgement(&mut self, no: usize, node: Node, is_rejected: bool) {
+        let Message { way, sent_at, .. } = self.messages[no];
+        let first = self.placings.iter().rposition(|it| it.0 <= sent_at - AROUND_A_CHANGE).unwrap_or(0);
+        let is_here = |it: &(Time, Placing)| it.1.devices[way as usize].map(|place| place.0) == node.depot();
+        let (has_stayed, message) = (self.placings[first..].iter().all(is_here), &mut self.messages[no]);
+        self.holders.entry(no).or_default().push(node);
+        message.is_owed |= has_stayed;
+        // A depot that has yet to hear of a sensor's return keeps what a broker sends, as well as rejecting it.
+        message.excuses.extend((is_rejected && has_stayed && !way.is_by_broker()).then_some(Excuse::Rejected));
+    }
+
+    /// Ends every fault, waits until all has been delivered and judged, and asks the oracle.
+    pub fn finish(&mut self) -> Result<()> {
+        self.losses = 0;
+        for depot in 0..DEPOTS {
+            let disk = self.world.sites[depot].disk();
+            (disk.fails_in_write, disk.spared_writes) = (None, 0);
+            self.door(Node::Depot(depot)).files.fail_after(usize::MAX);
+            self.act(Action::StopCopy { depot })?;
+        }
+        self.act(Action::Heal)?;
+        let mut quiet_since = self.now();
+        for _ in 0..600 {
+            self.run_for(1000)?;
+            let sources = self.world.control.answers(self.world.now, None)?.sources;
+            let is_settled = |(depot, it): (usize, &tiertrack_protocol::answers::Source)| {
+                let log = self.world.sites[depot].log();
+                it.pending == 0 && !it.stale && it.covered_to >= log.tip().last_logged_at() && log.gaps().is_empty()
+            };
+            if !(self.requests.is_empty()
+                && self.brokers.iter().all(Broker::is_empty)
+                && sources.iter().enumerate().all(is_settled))
+            {
+                quiet_since = self.now();
+            } else if self.now() > quiet_since + 15_000 {
+                self.excuse_those_at_changes();
+                return oracle::check(&mut self.world, &self.messages, self.has_branches);
+            }
+        }
+        let sources = self.world.control.answers(self.world.now, None)?.sources;
+        ensure!(false, "it does not come to rest: {sources:?}");
+        Ok(())
+    }
+
+    /// A change that follows a message closely was not known when that came.
+    fn excuse_those_at_changes(&mut self) {
+        for &(no, came_at) in &self.kept_repeats {
+            let (way, sent_at) = (self.messages[no].way as usize, self.messages[no].sent_at);
+            let changes = self.placings.windows(2).filter(|it| it[0].1.devices[way] != it[1].1.devices[way]);
+            let times = Vec::from_iter(changes.map(|it| it[1].0).filter(|&it| it > sent_at - AROUND_A_CHANGE));
+            let is_known_issue = self.excuses_known_issues && times.len() > 1 && times[0] <= came_at;
+            self.messages[no].excuses.extend(is_known_issue.then_some(Excuse::KeptAfterAMove));
+        }
+        for message in &mut self.messages {
+            let (way, at) = (message.way as usize, message.arrived_at.unwrap_or(message.sent_at));
+            for pair in self.placings.windows(2) {
+                let [(_, before), (applied, after)] = pair else { unreachable!() };
+                let is_near = (at..at + AROUND_A_CHANGE).contains(applied);
+                let has_left = before.devices[way].map(|it| it.0) != after.devices[way].map(|it| it.0);
+                if is_near && (before.devices[way], before.mappings) != (after.devices[way], after.mappings) {
+                    (message.place, message.may_count) = (None, true);
+                    message.excuses.extend((has_left && after.devices[way].is_none()).then_some(Excuse::AtAChange));
+                }
+            }
+        }
+    }
+}
