@@ -9,7 +9,6 @@ use tokio::time::sleep;
 
 use crate::Machine;
 use crate::digests::{self, Recent, Verdict};
-use crate::health::Fault;
 use crate::peers::PATIENCE;
 use crate::shared::{Running, Shared};
 use crate::types::{Batch, Member};
@@ -40,10 +39,7 @@ pub(crate) async fn run<M: Machine>(shared: &Shared<M>) {
             continue;
         }
         last_verdict = Some((at, verdict));
-        match verdict {
-            Verdict::Outvoted => shared.health.fail(Fault::Outvoted(at)),
-            verdict => shared.health.set_disputed(verdict == Verdict::Disputed),
-        }
+        shared.health.hear(at, verdict);
     }
 }
 

@@ -3,10 +3,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::Unavailable;
+use crate::digests::Verdict;
 use crate::types::LogId;
 
 /// Ends this run of the member. `recovery` decides what follows.
@@ -33,7 +36,8 @@ pub(crate) enum Fault {
 #[derive(Clone, Default)]
 pub(crate) struct Health {
     fault: watch::Sender<Option<Fault>>,
-    disputed: Arc<AtomicBool>,
+    /// The last on its state, with the entry that it is of.
+    verdict: watch::Sender<Option<(LogId, Verdict)>>,
     snapshot_is_suspect: Arc<AtomicBool>,
 }
 
@@ -58,11 +62,29 @@ impl Health {
     /// A disputed member still replicates, since only a later comparison can settle the dispute.
     pub fn may_answer(&self) -> Result<(), Unavailable> {
         self.may_take_part()?;
-        if self.disputed.load(Ordering::Acquire) { Err(Unavailable::Disputed) } else { Ok(()) }
+        if is_disputed(&self.verdict.borrow()) { Err(Unavailable::Disputed) } else { Ok(()) }
     }
 
-    pub fn set_disputed(&self, disputed: bool) {
-        self.disputed.store(disputed, Ordering::Release);
+    pub fn hear(&self, at: LogId, verdict: Verdict) {
+        match verdict {
+            Verdict::Outvoted => self.fail(Fault::Outvoted(at)),
+            verdict => drop(self.verdict.send_replace(Some((at, verdict)))),
+        }
+    }
+
+    /// Waits until a majority has had this member's state at or after an entry. If states have never been compared, or the next
+    /// comparison takes longer than its `patience`, it waits only for any dispute to end.
+    pub async fn confirmed(&self, at: Option<LogId>, patience: Duration) -> Result<(), Unavailable> {
+        let mut verdicts = self.verdict.subscribe();
+        let wait = async {
+            timeout(patience, verdicts.wait_for(|it| it.is_none_or(|(last, _)| Some(last) >= at))).await.ok();
+            verdicts.wait_for(|it| !is_disputed(it)).await.ok();
+        };
+        tokio::select! {
+            () = wait => {}
+            () = self.failed() => {}
+        }
+        self.may_take_part()
     }
 
     /// The file may have been damaged since it was written. The state in memory can replace it.
@@ -73,4 +95,8 @@ impl Health {
     pub fn take_suspicion_of_snapshot(&self) -> bool {
         self.snapshot_is_suspect.swap(false, Ordering::Relaxed)
     }
+}
+
+fn is_disputed(verdict: &Option<(LogId, Verdict)>) -> bool {
+    matches!(verdict, Some((_, Verdict::Disputed)))
 }

@@ -142,8 +142,8 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
         let machine = self.machine.clone();
         let capture = spawn_blocking(move || Box::new(machine.read().snapshot()) as Encoder);
         self.replay.lock().applying = Duration::ZERO;
-        let (snapshots, replay) = (self.snapshots.clone(), self.replay.clone());
-        Builder { meta: self.applied.clone(), encoder: capture.await.ok(), snapshots, replay }
+        let (snapshots, replay, health) = (self.snapshots.clone(), self.replay.clone(), self.health.clone());
+        Builder { meta: self.applied.clone(), encoder: capture.await.ok(), snapshots, replay, health }
     }
 
     async fn install_snapshot(&mut self, meta: &Meta, file: File) -> io::Result<()> {
@@ -168,12 +168,19 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
 
 type Encoder = Box<dyn FnOnce() -> Vec<u8> + Send + Sync>;
 
+/// A few comparisons of a state of ordinary size. Those of a huge one are further apart, and its log must not grow for that long.
+const CONFIRMED_WITHIN: Duration = Duration::from_secs(10);
+
 /// A captured state, to be encoded and saved while applying goes on.
+///
+/// It is saved only once other members have had the same. One that went wrong in memory would otherwise replace the log that is right, and
+/// the first member to copy it would make it the majority's.
 pub(crate) struct Builder {
     meta: Meta,
     encoder: Option<Encoder>,
     snapshots: Arc<Snapshots>,
     replay: Arc<Mutex<Replay>>,
+    health: Health,
 }
 
 impl RaftSnapshotBuilder<Types> for Builder {
@@ -181,6 +188,7 @@ impl RaftSnapshotBuilder<Types> for Builder {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let encoder = self.encoder.take().ok_or_else(|| io::Error::other("the state was not captured"))?;
+        self.health.confirmed(self.meta.last_log_id, CONFIRMED_WITHIN).await.map_err(io::Error::other)?;
         let (meta, snapshots, replay) = (self.meta.clone(), self.snapshots.clone(), self.replay.clone());
         spawn_blocking(move || {
             let began = Instant::now();

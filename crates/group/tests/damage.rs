@@ -295,6 +295,24 @@ async fn two_members_that_differ_both_refuse_until_the_third_returns() {
     cluster.expect_everywhere(&list).await;
 }
 
+/// The third is so far behind that it would be sent a snapshot, had the leader saved any since it went wrong.
+#[tokio::test]
+async fn a_leader_that_has_gone_wrong_in_memory_gives_its_state_to_nobody() {
+    let mut cluster = Cluster::started(3).await;
+    let ranks = cluster.ranks().await;
+    cluster.stop(&ranks[2]).await;
+    skew(&cluster, &ranks[..1]).await;
+    eventually(async || (cluster.read(&ranks[0]).await == Err(Unavailable::Disputed)).then_some(())).await;
+    let member = cluster.member(&ranks[0]);
+    let leader = member.leader().borrow().clone().unwrap();
+    for number in 1..3 * SNAPSHOT_EVERY {
+        member.propose(&leader, &[number]).await.unwrap();
+    }
+    cluster.start(&ranks[2]);
+    await_rebuild(&cluster, &ranks[0]).await;
+    cluster.expect_everywhere(&Vec::from_iter(0..3 * SNAPSHOT_EVERY)).await;
+}
+
 #[tokio::test]
 async fn when_all_differ_the_followers_take_on_the_leaders_state() {
     let cluster = Cluster::started(3).await;
@@ -397,12 +415,12 @@ async fn a_lone_member_whose_last_write_is_gone_gives_no_answer() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a member gives a wrong answer")]
-async fn known_issue_a_member_that_goes_wrong_in_memory_answers_until_the_next_comparison() {
+async fn a_member_that_goes_wrong_in_memory_answers_until_the_next_comparison() {
     let (cluster, _) = with_snapshots(3).await;
     let odd = cluster.ranks().await[1].clone();
     let list = skew(&cluster, std::slice::from_ref(&odd)).await;
-    assert_eq!(eventually(async || cluster.read(&odd).await.ok()).await, list, "a member gives a wrong answer");
+    let answer = eventually(async || cluster.read(&odd).await.ok()).await;
+    assert_ne!(answer, list, "the limit in docs/known-issues/limits.md no longer holds");
 }
 
 #[tokio::test]
