@@ -33,8 +33,8 @@ impl State {
         recorded.or(self.unsigned_to).filter(|_| self.cursor(depot).released >= version)
     }
 
-    /// Call when an operator accepts what is pending at a depot, of one sensor or of all. The depots that those came from are parked if they
-    /// are away, since a release can be imposed only where no report can move the cursor.
+    /// Call when an operator accepts what is pending at a depot, of one sensor or of all. The depots that those came from are parked,
+    /// since a release can be imposed only where no report can move the cursor.
     pub(super) fn order_releases(&mut self, at: DepotId, sensor: Option<SensorNo>) {
         let entry = &self.catalog.depots[at as usize];
         let name = |no: SensorNo| &entry.sensors[usize::from(no)].name;
@@ -44,10 +44,10 @@ impl State {
             if id == at || self.is_released(id, last) {
                 continue;
             }
-            let is_away = self.hub_of(id).is_some() && self.depots[id as usize].liveness.is_overdue();
+            let has_hub = self.hub_of(id).is_some();
             let depot = &mut self.depots[id as usize];
             depot.release_ordered = last;
-            if let Some(cohort) = depot.cohort.filter(|_| is_away && !std::mem::replace(&mut depot.evicted, true)) {
+            if let Some(cohort) = depot.cohort.filter(|_| has_hub && !std::mem::replace(&mut depot.evicted, true)) {
                 self.fence(cohort);
             }
         }

@@ -8,6 +8,9 @@ use super::text::{spinner, table};
 use super::{Output, escape};
 use crate::utc::rfc3339;
 
+/// Each waits a few seconds for readings to be checked, and a check that the traffic limit holds up may take 20.
+const MOST_IDLE_ORDERS: u32 = 5;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -91,15 +94,19 @@ fn list_depots(output: &Output) -> anyhow::Result<()> {
 }
 
 fn settle(output: &Output, verb: &str, query: &str) -> anyhow::Result<()> {
-    let (client, waiting, mut settled, mut unchecked) = (output.client.connect()?, spinner("Asking the depot"), 0, 0);
-    let list = loop {
-        let reply = client.post(&format!("/api/v1/pending/{verb}?{query}"), &serde_json::json!({}))?;
-        let list: PendingList = serde_json::from_value(reply)?;
-        (settled, unchecked) = (settled + list.settled, unchecked + list.unchecked);
-        if !list.more || list.settled == 0 {
-            break PendingList { settled, unchecked, ..list };
-        }
+    let (client, waiting) = (output.client.connect()?, spinner("Asking the depot"));
+    let order = || -> anyhow::Result<PendingList> {
+        Ok(serde_json::from_value(client.post(&format!("/api/v1/pending/{verb}?{query}"), &serde_json::json!({}))?)?)
     };
+    let (mut list, mut idle) = (order()?, 0);
+    while list.more && idle < MOST_IDLE_ORDERS {
+        let next = order()?;
+        // Checks go on between one order and the next.
+        let settled = next.settled.max(list.pending.saturating_sub(next.pending));
+        idle = if settled == 0 { idle + 1 } else { 0 };
+        list = PendingList { settled: list.settled + settled, unchecked: list.unchecked + next.unchecked, ..next };
+    }
+    let PendingList { settled, unchecked, .. } = list;
     drop(waiting);
     let doubt = format!(" Nobody in reach has the log to check {unchecked} of them against, so those may count twice.");
     let doubt = if unchecked > 0 { &doubt } else { "" };
