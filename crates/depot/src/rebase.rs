@@ -114,8 +114,15 @@ impl<L: Log> Depot<L> {
     ) -> io::Result<Rebuilding> {
         let damage = Vec::from_iter(self.damage(now)?.into_iter().filter(|range| range.1 > shared));
         let is_damaged = |time: Time| damage.iter().any(|range| range.0 <= time && time <= range.1);
+        // An image of a damaged disk has all the same readings, but it never listed the loss.
+        let has_listed = |batch: &Batch| {
+            let listed = &self.log.tip().facts.lost;
+            let is_news = |it: &Record| matches!(*it, Record::Lost { to, .. } if listed.iter().all(|it| it.1 != to));
+            batch.logged_at <= shared || is_damaged(batch.logged_at) || !batch.others.iter().any(is_news)
+        };
         // What followed damage is logged again under another boot. Nothing follows an open cut.
         let may_have_logged_again = !damage.is_empty()
+            && batches.iter().all(has_listed)
             && (self.log.gaps().iter().any(|gap| gap.to > shared) || self.log.cuts().iter().any(|cut| !cut.is_open));
         // A disk that has logged the last covered record needs no alarm for being another.
         let is_same_disk = match batches.last().map(|batch| batch.logged_at).or(base.tip.last_logged_at()) {
