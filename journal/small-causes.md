@@ -34,12 +34,29 @@ A field in the cursor was the first idea, and cursors cannot gain one. So `reset
 Once its present number has had a newest reading, the stay's newest counts for it, whichever labels that was logged under. The earlier objection was that this shows one owner's value to the next. But that value is dated after a reading of the next owner's.
 A depot in just that state has other values at its cursor than 0.5.0 had. That lasts until its old cohort has been left, in the first seconds after the upgrade.
 
+## Totals go before the report that needs them
+With no archive, a new query's open window could rest on log that hubs had dropped, and the root counted it before the hub had totals. The depot now offers totals with that window, and holds back only that query's past until the hub has them.
+Its other reports go on, which is what [holding the report at the hub](bugs/new-query-outdates-totals.md) could not do. It costs that query about three beats.
+The hub answers as soon as it has them in hand. To lose them before its disk does takes a second fault.
+
+## A root saves only a state that others have had
+A leader that had gone wrong in memory could save a snapshot and purge its log. A member that was behind then copied it, and the two outvoted the one that was right.
+
+| Option | Against |
+|---|---|
+| A member takes a copy only if a majority has its digest | With one member down, the copy is needed to commit the very entry that calls for digests |
+| A copy has no vote until others confirm it | One against one can then never be settled, since the log that would settle it is gone |
+| Save a snapshot only after a comparison, and none during a dispute | Chosen. The third member replays the log, and decides. A snapshot comes up to 2 s later, and the log grows while a dispute lasts |
+
+After 10 s with no verdict it saves anyway, so a state that takes over 0.2 s to digest keeps some of the old risk.
+
 ## Others
 
 | Bug | Cause | Fix |
 |---|---|---|
 | A discarded reading counted after a crash | The order was not saved with the config that let it count | It is in the note |
 | Log time was 0.6 s ahead (837467) | A loss was logged at the end of a lease, and the next start set its clock there | A start waits out a log that ends within a lease of its clock |
+| An image of a damaged disk showed no reset (6100037) | It had every covered reading, and took itself for the disk that had logged them again | That disk had also listed the loss, which the image has not |
 | 5014313 | The judge. A full disk ends a rule at a report, and it took the word of one that had been lost | It passes over reports that the covering one did not follow |
 | 5003793 | The judge. A note holds a former profile until a full disk can log it, so one log had a record more | Values are still compared then, and marks are not |
 

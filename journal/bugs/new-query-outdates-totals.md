@@ -11,6 +11,6 @@ The depot used to give only totals that the root had confirmed, which would be a
 
 **Cost.** Each new query or rule costs each depot whose log is over an hour old its totals, once or twice: up to 16 KiB for 40 sensors.
 
-**Left open.** [The moments before they arrive](../../docs/known-issues/wrong/a-disk-that-is-lost-before-a-new-querys-totals-are-copied-makes-a-break.md). For the hub to hold the report instead would make a slow depot overdue, and have it moved.
+**Left open.** The moments before they arrive (until [0.6](../small-causes.md)). For the hub to hold the report instead would make a slow depot overdue, and have it moved.
 
 **Test.** `a_new_querys_past_outlives_the_disk_from_the_moment_that_it_is_said_to_be_copied`. Its first form passed without the fix: in a world that is hours old, the new query's session has the hub fetch all that it had dropped. The depot now stays away while they drop it.

@@ -2,12 +2,16 @@
 //!
 //! The log is read in slices, as for a look back. What that finds goes up in ordinary reports, so the depot stays current. It sends the
 //! windows that its hub has granted.
+//!
+//! An open window may rest on log that hubs have dropped. With no archive, a lost disk could then not work out what it had reported. So
+//! totals that have that window go to the hub first.
 
 use std::io;
 
-use tiertrack_protocol::Filling;
+use tiertrack_protocol::message::DepotToHub;
 use tiertrack_protocol::time::Mono;
-use tiertrack_query::{FillPass, Filled, Layout, Log, MeasureNo, Portion, Spans, gap_in};
+use tiertrack_protocol::{Cursor, Filling};
+use tiertrack_query::{Evaluator, FillPass, Filled, Layout, Log, MeasureNo, Spans, Time, Version, gap_in};
 
 use super::Depot;
 use super::look_back::Pace;
@@ -30,13 +34,53 @@ pub(super) struct Owed {
     pub granted: Filled,
     /// There is nothing to do until it has gone.
     is_ready: bool,
+    backing: Backing,
+}
+
+/// How far a hub is from having totals with the open windows of the query that was born in this version.
+enum Backing {
+    None,
+    /// The hub may have been given others of this log time, and keeps only one for each.
+    Due(Version, Time),
+    Offered(Box<(Evaluator, Cursor)>),
+    Taken(Version),
 }
 
 impl Owed {
     pub fn new(filling: Filling, layout: &Layout, granted: Filled) -> Owed {
         let filling = Filling { is_owed: layout.first_to_fill(filling.filled).is_some(), ..filling };
         // A session's first report must be quick, and is the first under any new query.
-        Owed { filling, entries: Spans::new(), granted, is_ready: true }
+        Owed { filling, entries: Spans::new(), granted, is_ready: true, backing: Backing::None }
+    }
+
+    /// What a hub that asks for totals is to get, if not those of a report.
+    pub fn offered(&self) -> Option<&(Evaluator, Cursor)> {
+        if let Backing::Offered(totals) = &self.backing { Some(totals) } else { None }
+    }
+
+    pub fn note_totals_taken(&mut self, born: Version) {
+        if self.offered().is_some_and(|it| it.1.filling.filled.born == born) {
+            self.end_offer();
+        }
+    }
+
+    /// Lets the portion go whose totals are on offer.
+    pub fn end_offer(&mut self) {
+        if let Some((_, cursor)) = self.offered() {
+            self.backing = Backing::Taken(cursor.filling.filled.born);
+        }
+    }
+
+    /// Returns whether the first portion of a query's past has to wait. The depot would be at `cursor` with it.
+    fn offer(&mut self, evaluator: &Evaluator, cursor: Cursor) -> bool {
+        let born = cursor.filling.filled.born;
+        self.backing = match self.backing {
+            Backing::Taken(taken) if taken == born => return false,
+            Backing::Due(due, time) if due == born && time == cursor.time => return true,
+            Backing::None | Backing::Taken(_) => Backing::Due(born, cursor.time),
+            Backing::Due(..) | Backing::Offered(_) => Backing::Offered((evaluator.clone(), cursor).into()),
+        };
+        true
     }
 
     /// Call for each report. A depot that is catching up does that first.
@@ -60,7 +104,8 @@ impl Filler {
     }
 
     fn work(&mut self, log: &dyn Log, session: &mut Session) -> io::Result<()> {
-        let (Session { evaluator, owed, numbering, .. }, slice) = (session, self.pace.slice);
+        let copied_from = session.cursor.time.saturating_sub(session.tuning().surely_copied().as_millis());
+        let (Session { evaluator, owed, numbering, cursor, .. }, slice) = (session, self.pace.slice);
         let (layout, Filling { filled, lacks_before, .. }) = (&numbering.layout, owed.filling);
         let kept = self.pass.take().filter(|pass| pass.serves(evaluator, layout, filled));
         let pass =
@@ -69,13 +114,18 @@ impl Filler {
         pass.work(log, evaluator.time(), slice)?;
         if pass.time() >= evaluator.time() {
             owed.is_ready = true;
-            if let Some(Portion { evaluator: with_it, entries, filled }) =
-                pass.hand_over(log, evaluator, owed.granted)?
-            {
-                owed.filling = Filling { filled, lacks_before, is_owed: layout.first_to_fill(filled).is_some() };
-                // Windows in which nothing was read cost nothing, so the next pass need not wait for a report.
-                owed.is_ready = !(entries.is_empty() && pass.is_done());
-                (*evaluator, owed.entries) = (with_it, entries);
+            if let Some(portion) = pass.next_portion(log, evaluator, owed.granted)? {
+                let is_owed = layout.first_to_fill(portion.filled).is_some();
+                let filling = Filling { filled: portion.filled, lacks_before, is_owed };
+                let needs_totals =
+                    !cursor.archival.is_on && filling.filled.born > filled.born && filling.filled.from < copied_from;
+                if !(needs_totals && owed.offer(&portion.evaluator, Cursor { filling, ..*cursor })) {
+                    pass.hand_over(&portion);
+                    // Windows in which nothing was read cost nothing, so the next pass need not wait for a report.
+                    owed.is_ready = !(portion.entries.is_empty() && pass.is_done());
+                    (*evaluator, owed.entries, owed.filling) = (portion.evaluator, portion.entries, filling);
+                    owed.backing = Backing::None;
+                }
             }
         }
         self.pass = Some(pass).filter(|pass| !pass.is_done());
@@ -93,7 +143,17 @@ impl<L: Log> Depot<L> {
             return Ok(());
         }
         filler.due_at = None;
-        let Err(error) = filler.work(&self.log, session) else { return Ok(()) };
+        let Err(error) = filler.work(&self.log, session) else {
+            if let Some((_, cursor)) = session.owed.offered().filter(|_| session.owed.is_ready) {
+                self.parents.send(
+                    mono,
+                    session.conn,
+                    DepotToHub::OffersTotals(cursor.filling.filled.born),
+                    &mut self.out,
+                );
+            }
+            return Ok(());
+        };
         session.owed.is_ready = true;
         let gap = gap_in(&error, &self.log).ok_or(error)?;
         let may_come = !self.log.is_short_of_room() && self.fetch_gap(gap);

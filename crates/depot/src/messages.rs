@@ -116,6 +116,9 @@ impl<L: Log> Depot<L> {
                 self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.report_taken(to))
             }
             HubToDepot::WantRecords(wanted) => self.supplier.ask(now.mono, (conn, Purpose::Copy), wanted),
+            HubToDepot::TotalsTaken(born) => {
+                self.session.iter_mut().filter(|it| it.conn == conn).for_each(|it| it.owed.note_totals_taken(born));
+            }
             HubToDepot::WantTotals(rest) => self.supplier.ask_for_totals(now.mono, conn, rest),
             HubToDepot::Fetched { id, answer } => {
                 let authorship = self.authorship();

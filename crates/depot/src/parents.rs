@@ -237,6 +237,7 @@ impl Parents {
             | DepotToHub::Rejections { .. }
             | DepotToHub::ForArchive(_)
             | DepotToHub::Unlisted(_)
+            | DepotToHub::OffersTotals(_)
             | DepotToHub::Echo(_) => false,
         };
         self.owes_answer &= !matches!(message, DepotToHub::Opening { .. } | DepotToHub::Lost { .. });

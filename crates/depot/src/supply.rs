@@ -217,12 +217,14 @@ impl<L: Log> Depot<L> {
             self.parents.send(mono, conn, DepotToHub::Totals(part), &mut self.out);
         } else {
             tracing::warn!(bytes = totals.bytes.len(), "the totals are too large for a hub to keep");
+            self.session.iter_mut().for_each(|it| it.owed.end_offer());
         }
         Mono::NEVER
     }
 
     fn totals_for_a_hub(&self) -> Option<Totals> {
-        let (evaluator, cursor) = self.snapshots.for_a_hub(self.confirmed)?;
+        let offered = self.session.as_ref().and_then(|it| it.owed.offered());
+        let (evaluator, cursor) = offered.or(self.snapshots.for_a_hub(self.confirmed))?;
         let totals = Some(totals_to_bytes(*cursor, &evaluator.save()));
         let base = Base { totals, ..self.log.base_at(cursor.time).ok().filter(|base| base.tip.mark == cursor.mark())? };
         let totals =

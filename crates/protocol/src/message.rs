@@ -118,6 +118,9 @@ pub enum DepotToHub {
     Awaiting(crate::fetch::Awaited),
     /// While it holds its reports: an excursion should page once it is covered to this log time.
     Unlisted(Time),
+    /// It has totals with the past of the query that was born in this version, and reports none of that until they are taken. Repeated
+    /// at each beat.
+    OffersTotals(tiertrack_query::Version),
 }
 
 /// Asks for part of what is held under the depot's own name.
@@ -237,6 +240,8 @@ pub enum HubToDepot {
     Warrant(Arc<Warrant>),
     /// As in [`RootToHub::Excused`].
     Excused(crate::fetch::Excuse),
+    /// Answers [`DepotToHub::OffersTotals`], once it has those or will not take them.
+    TotalsTaken(tiertrack_query::Version),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -124,6 +124,11 @@ impl Tuning {
         if self.is_per_depot(measure.rule) { measure.tightest } else { 0 }
     }
 
+    /// A hub has at least twice this much of a depot's log, which is a day. A rebuild needs totals for anything older.
+    pub fn surely_copied(self) -> Duration {
+        24 * 60 * self.archive_every
+    }
+
     /// Whether the root keeps each depot's part of such a cell, rather than each cohort's. A maximum over `latest` cannot
     /// be subtracted, so a depot that left a cohort would leave its row unprovable.
     pub fn is_per_depot(self, rule: Rule) -> bool {

@@ -60,6 +60,8 @@ pub(super) struct Collecting {
     arriving: Option<TotalsPart>,
     /// Its values have come to rest on log that hubs may have dropped, and the store has no totals that make up for that.
     are_needed: bool,
+    /// The last that it sent were.
+    are_too_large: bool,
 }
 
 /// The newest that this hub's store has.
@@ -141,7 +143,7 @@ impl Hub {
         let Some(it) = self.links.get(&conn).and_then(|link| self.copy.totals.get_mut(link.name())) else {
             return false;
         };
-        let (filled, day) = (cursor.filling.filled, MOST_APART * PIECES_APART * self.tuning.archive_every);
+        let (filled, day) = (cursor.filling.filled, self.tuning.surely_copied());
         let lacks_past = it.saved_terms().is_some_and(|terms| terms.filled < filled.born);
         it.are_needed = lacks_past && (it.are_needed || filled.from < cursor.time.saturating_sub(day.as_millis()));
         it.are_needed
@@ -176,6 +178,21 @@ impl Hub {
             && it.asked_at.is_none_or(|at| self.clock - at >= ASK_AGAIN);
         if is_free && mark.count > 0 && (is_outdated || (is_due && (is_home || cursor.time >= it.visit.0 + every))) {
             it.asked_under = if it.arriving.is_none() { terms } else { it.asked_under };
+            let ask = it.ask(self.clock);
+            self.send(conn, &ask);
+        }
+    }
+
+    pub(crate) fn hear_offer_of_totals(&mut self, conn: Conn, born: Version) {
+        let it = self.copy.totals.get_mut(self.links[&conn].name()).filter(|it| it.session.0 == conn);
+        let Some(it) = it.filter(|it| born <= it.newest_born) else { return };
+        let has_them = matches!(it.own, Own::Some(_, Some(terms), _) if terms.filled >= born);
+        if has_them || it.are_too_large {
+            return self.send(conn, &HubToDepot::TotalsTaken(born));
+        }
+        let is_free = self.clock >= it.not_before || born > it.asked_under.filled;
+        if is_free && it.asked_at.is_none_or(|at| self.clock - at >= ASK_AGAIN) {
+            it.asked_under.filled = born;
             let ask = it.ask(self.clock);
             self.send(conn, &ask);
         }
@@ -217,7 +234,8 @@ impl Hub {
         let depot = self.links[&conn].name().to_owned();
         let is_asked = |it: &&mut Collecting| it.asked_at.is_some() && it.session.0 == conn;
         let Some(it) = self.copy.totals.get_mut(&depot).filter(is_asked) else { return Ok(()) };
-        if part.id.size as usize > MOST_ARRIVING.0 + MOST_ARRIVING.1 * it.sensors {
+        it.are_too_large = part.id.size as usize > MOST_ARRIVING.0 + MOST_ARRIVING.1 * it.sensors;
+        if it.are_too_large {
             tracing::warn!(depot, bytes = part.id.size, "its totals are too large to keep");
             return Ok(());
         } else if part.offset == 0 {

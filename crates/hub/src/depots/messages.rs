@@ -111,6 +111,7 @@ impl Hub {
                 self.hear_fetch(conn, fetch)?;
             }
             (DepotToHub::Awaiting(awaited), Stage::Welcomed) => self.hear_awaiting(conn, awaited)?,
+            (DepotToHub::OffersTotals(born), _) => self.hear_offer_of_totals(conn, born),
             (DepotToHub::Totals(part), _) => self.hear_totals(conn, part)?,
             (DepotToHub::Pending { id, list }, _) => {
                 link.depot().into_iter().for_each(|it| self.hear_pending(it, id, &list))
@@ -176,6 +177,7 @@ fn wants_heartbeat(message: &DepotToHub) -> bool {
                 | DepotToHub::WantWarrant(_)
                 | DepotToHub::Fetch(_)
                 | DepotToHub::Totals(_)
+                | DepotToHub::OffersTotals(_)
         ),
     }
 }

@@ -45,6 +45,8 @@ pub struct Portion {
     pub evaluator: Evaluator,
     pub entries: Spans<MeasureNo>,
     pub filled: Filled,
+    /// Of the first window that it has.
+    start: Time,
 }
 
 impl FillPass {
@@ -137,7 +139,7 @@ impl FillPass {
 
     /// The windows that are due, as far as they are `granted` or open, or all if the rest are empty. `None` if there are none, or it is not just
     /// where `present` is.
-    pub fn hand_over(&mut self, log: &dyn Log, present: &Evaluator, granted: Filled) -> io::Result<Option<Portion>> {
+    pub fn next_portion(&self, log: &dyn Log, present: &Evaluator, granted: Filled) -> io::Result<Option<Portion>> {
         let first_open = self.every.start_of(present.time);
         let granted = if granted.born == self.born { granted.from.max(self.due.start) } else { Time::MAX };
         let first = self.every.start_of(granted.min(first_open)).min(self.due.end).max(self.due.start);
@@ -154,8 +156,12 @@ impl FillPass {
         let entries = self.windows.entries(&self.plan, start..self.due.end.min(first_open));
         let entries =
             entries.into_iter().map(|(key, span)| (crate::Key { id: self.numbers[key.id as usize], ..key }, span));
-        (self.filled, self.due.end) = (filled, start);
-        Ok(Some(Portion { evaluator, entries: entries.collect(), filled }))
+        Ok(Some(Portion { evaluator, entries: entries.collect(), filled, start }))
+    }
+
+    /// Call with its next portion, if that is to be reported.
+    pub fn hand_over(&mut self, portion: &Portion) {
+        (self.filled, self.due.end) = (portion.filled, portion.start);
     }
 }
 

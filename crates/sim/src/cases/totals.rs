@@ -101,7 +101,6 @@ fn a_new_querys_past_outlives_the_disk_from_the_moment_that_it_is_said_to_be_cop
 }
 
 #[test]
-#[should_panic(expected = "stays were ended for log that is in reach")]
-fn known_issue_a_disk_that_is_lost_before_a_new_querys_totals_are_copied_makes_a_break() {
+fn a_new_querys_past_outlives_the_disk_from_the_moment_that_it_counts() {
     assert_rebuilt_after(&mut with_a_new_querys_past(), 2 * KEPT);
 }
