@@ -1,6 +1,6 @@
 # After a boot with a slow clock, an old note hushed a new thaw
 
-It is [partly open](../../docs/known-issues/wrong/a-slow-clock-sounds-a-siren-for-too-long.md).
+It is partly open.
 
 **Found by** an outside test of sirens.
 

@@ -80,8 +80,10 @@ impl Listing {
 
     /// In no useful order.
     pub fn excursions(&self) -> impl Iterator<Item = &LocalExcursion> {
+        let is_replaced = |it: &LocalExcursion| self.ahead_of_clock.binary_search_by(|own| own.id.cmp(&it.id)).is_ok();
         self.record
             .all()
+            .filter(move |it| !is_replaced(it))
             .chain(&*self.ahead_of_clock)
             .chain(&*self.awaiting_a_reading)
             .filter(|it| self.part_of(it).is_some())

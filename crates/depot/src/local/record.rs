@@ -14,8 +14,8 @@ use tiertrack_protocol::notes::Sight;
 use tiertrack_protocol::share::Reach;
 use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_query::{
-    ExcursionEvent, Extent, Extremes, Limit, Log, Restatement, RuleCaption, RuleId, RunEnd, Sensor, SensorNo, Stage,
-    Time, Tip, lasted_to, sensor_in_ids,
+    ExcursionEvent, Extent, Extremes, Limit, Log, Logged, Restatement, RuleCaption, RuleId, RunEnd, Sensor, SensorNo,
+    Stage, Time, Tip, lag_of, lasted_to, sensor_in_ids,
 };
 
 pub(super) use self::adopting::RootsList;
@@ -47,6 +47,8 @@ pub struct LocalExcursion {
     pub(super) reach: Option<Reach>,
     /// The log time of the last late readings that opened it again, or moved its start out of a spell.
     renewed_at: Option<Time>,
+    /// The log time at which it outlasted its explanation.
+    outlasted_at: Option<Time>,
     /// How often its run had been listed before, under rules of the same name.
     ordinal: u32,
     /// The log's last break when it was listed. No run goes on across one.
@@ -65,14 +67,23 @@ impl LocalExcursion {
     /// Than the author of a note saw it, when the list had reached a log time.
     pub(super) fn is_no_worse_than(&self, listed_to: Time, sight: Sight) -> bool {
         let looked_well = sight.was_explained || sight.was_over && self.extent.end.is_none();
-        let is_recent = Some(listed_to - sight.age) >= self.renewed_at.max(self.extent.explained_until);
+        let is_recent = Some(listed_to - sight.age) >= self.renewed_at.max(self.outlasted_at);
         self.is_explained || is_recent && !looked_well
     }
 
     /// The log time that the roots must cover before they can page for it as it is now.
     pub(super) fn pages_from(&self) -> Option<Time> {
         (!self.is_explained && self.extent.withdrawn.is_none() && !self.extent.is_imported)
-            .then(|| self.renewed_at.max(self.extent.explained_until).max(Some(self.listed_at)))?
+            .then(|| self.renewed_at.max(self.outlasted_at).max(Some(self.listed_at)))?
+    }
+
+    /// Its `is_explained` and its `outlasted_at`, given its extent at a log time and how long its sensor's run has then lasted.
+    fn explanation(&self, extent: Extent, time: Time, lasted_to: impl Fn() -> Time) -> (bool, Option<Time>) {
+        match extent.explained_until {
+            None => (false, None),
+            Some(_) if extent.is_explained(lasted_to()) => (true, None),
+            Some(until) => (false, self.outlasted_at.or_else(|| Some(time - (lasted_to() - until).max(0)))),
+        }
     }
 
     /// For an event at this log time.
@@ -117,6 +128,13 @@ impl<L: Log> Depot<L> {
         let (of_root, sensor) = (&self.config()?.layout, self.numbering.at_root(sensor)?);
         let middle = sensor_in_ids((of_root.site.depot, name), &of_root.sensors, sensor, of_root.site.numbered_to);
         Some(format!("{start}-{middle}-{}", caption.in_ids(rule, ordinal)))
+    }
+
+    /// By its readings' clock, how long a sensor's open run has lasted at a log time. The log may have leapt past the `date` since its `newest`.
+    fn lasted_to(&self, sensor: SensorNo, newest: Option<Logged>, (time, date): (Time, Time)) -> Time {
+        let entry = self.numbering.layout.sensors.get(usize::from(self.numbering.relabels.last(sensor)));
+        let now = (time - newest.map_or(0, lag_of)).min(date);
+        lasted_to(entry.map(Sensor::profile).unwrap_or_default(), now, newest.map_or(Time::MIN, |it| it.time.min(time)))
     }
 
     /// The log times at which this rule ended, and at which the runs of this sensor under it did.
@@ -230,7 +248,7 @@ impl Record {
                 // The roots hear of that only if it is in the report that ends the run.
                 return has_changed && depot.ends_of(rule, sensor).into_iter().flatten().any(|end| end < at);
             }
-            Stage::UploadedTo(_) | Stage::Restated { .. } | Stage::Run { .. } | Stage::History | Stage::Belated => {
+            Stage::UploadedTo(_) | Stage::Lag(_) | Stage::Restated { .. } | Stage::Run { .. } | Stage::History | Stage::Belated => {
                 return false;
             }
             _ if depot.is_past_its_end(&event) => return false,
@@ -305,6 +323,7 @@ impl Record {
             last_told: None,
             reach: None,
             renewed_at: None,
+            outlasted_at: None,
             is_explained: false,
             may_repeat: false,
             is_interrupted: false,
@@ -354,10 +373,11 @@ impl Record {
     ) {
         let site = &depot.numbering.layout.site;
         let lasted_to = |sensor: SensorNo| {
-            let last = depot.numbering.relabels.newest(sensor, &tip.last);
-            let entry = depot.numbering.layout.sensors.get(usize::from(depot.numbering.relabels.last(sensor)));
-            let profile = entry.map(Sensor::profile).unwrap_or_default();
-            lasted_to(profile, time.min(date), last.map_or(Time::MIN, |it| it.time.min(time)))
+            depot.lasted_to(
+                sensor,
+                depot.numbering.relabels.newest(sensor, &tip.last).map(|it| it.logged),
+                (time, date),
+            )
         };
         let reviewed = |(&key, old): (&Key, &LocalExcursion)| {
             let (mut extent, caption) = (old.extent, site.rule(key.1));
@@ -367,26 +387,16 @@ impl Record {
                 let end = if end > date + CLOCK_TOLERANCE { date } else { end };
                 (extent.end, extent.is_cut) = (Some(end.max(extent.start)), true);
             }
-            let is_explained = extent.explained_until.is_some() && extent.is_explained(lasted_to(key.0));
+            let (is_explained, outlasted_at) = old.explanation(extent, time, || lasted_to(key.0));
             let rule = caption.unwrap_or(&old.rule);
             // Restored roots may lack a rule until a hub gives it back.
             let is_interrupted = old.is_interrupted || caption.is_none();
             let reach = caption.map(|_| Reach::of(run_numbers(&depot.numbering, key.1, &key.0), key.0)).or(old.reach);
-            ((extent, is_explained, is_interrupted, reach, rule)
-                != (old.extent, old.is_explained, old.is_interrupted, old.reach, &old.rule))
-                .then(|| {
-                    (
-                        key,
-                        LocalExcursion {
-                            extent,
-                            is_explained,
-                            is_interrupted,
-                            reach,
-                            rule: rule.clone(),
-                            ..old.clone()
-                        },
-                    )
-                })
+            let was = (old.extent, old.is_explained, old.outlasted_at, old.is_interrupted, old.reach, &old.rule);
+            ((extent, is_explained, outlasted_at, is_interrupted, reach, rule) != was).then(|| {
+                let rule = rule.clone();
+                (key, LocalExcursion { extent, is_explained, outlasted_at, is_interrupted, reach, rule, ..old.clone() })
+            })
         };
         let changed = Vec::from_iter(record.0.iter().filter_map(reviewed));
         let doubted = Vec::from_iter(record.0.iter().filter(|it| it.1.may_repeat).map(|it| *it.0));

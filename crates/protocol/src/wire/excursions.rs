@@ -51,6 +51,7 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             Stage::Restated { from, to: Time::MAX, .. } => (11, from),
             Stage::Restated { from, .. } => (12, from),
             Stage::Run { start, end, .. } => (13 + kind_of(end), start),
+            Stage::Lag(lag) => (17, at.wrapping_sub(lag)),
         };
         coder.int(Field::Excursion, &[on(4), context!(on(4), *rule)], 0, &mut kind);
         let of_kind = |part: u8| [context!(on(part), kind), context!(on(part), kind, *rule)];
@@ -94,6 +95,7 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             13..17 => {
                 Stage::Run { start: when, end: ends[usize::from(kind - 13)], proof: PROOFS[usize::from(detail % 4)] }
             }
+            17 => Stage::Lag(at.wrapping_sub(when)),
             _ => Stage::Ended(when),
         };
         if coder.is(Field::Flag, &[on(6)], extremes.is_some()) {

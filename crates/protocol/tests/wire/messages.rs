@@ -127,6 +127,7 @@ fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
         Just(Stage::History),
         Just(Stage::Belated),
         any::<u32>().prop_map(|time| Stage::UploadedTo(time.into())),
+        any::<u32>().prop_map(|lag| Stage::Lag(lag.into())),
         any::<[u32; 3]>().prop_map(|it| it.map(i64::from)).prop_map(|[from, to, until]| Stage::ExplainedAtMost {
             from,
             to,

@@ -33,7 +33,7 @@ pub use self::preview::Preview;
 pub use self::restatement::{Candidate, News, Placed, Proof, Restatement, Standing};
 pub use self::retelling::{as_repeatable, restated_afresh};
 pub(super) use self::search::RunSearch;
-pub use self::spells::{explain, lasted_to};
+pub use self::spells::{explain, explained_with, lag_of, lasted_to};
 use self::tracks::Tracks;
 pub use self::trial::{FoundRun, RuleTrial, RunFinder, SilentRun};
 use super::chains::STRETCH;
@@ -92,6 +92,8 @@ pub enum Stage {
     ExplainedAtMost { from: Time, to: Time, until: Time },
     /// A logger has uploaded its readings up to this time, so any run that is open has [lasted](lasted_to) that long.
     UploadedTo(Time),
+    /// The sensor's readings now have this [lag](lag_of). News of a spell puts that at zero, so it is told again after each.
+    Lag(Millis),
     /// From one time and before the other, the excursions are exactly the [`Stage::Run`]s that follow. `to` is [`Time::MAX`] if it
     /// takes in the newest reading. If a run `is_split`, what was listed beyond these times may have had other parts' extremes.
     Restated { from: Time, to: Time, is_split: bool },

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use super::excursions::explain;
-use super::{Evaluator, Events, ExcursionFinder, Plan, STRETCH, Stage};
+use super::{Evaluator, Events, ExcursionEvent, ExcursionFinder, Plan, STRETCH, Stage};
 use crate::{Floor, Log, Time};
 
 pub struct Lookout {
@@ -29,7 +29,9 @@ impl Lookout {
             self.finder.finish(to, &mut events);
         }
         let (plan, to) = (&self.plan, self.finder.time());
-        Ok(events.iter().any(|event| event.stage != Stage::Continuing)
-            || from < to && !explain(log, (&plan.layout, &plan.relabels), (from, to), &[])?.is_empty())
+        // A reading's delay differs from one to the next, and is worth no report by itself.
+        let is_news = |event: &ExcursionEvent| !matches!(event.stage, Stage::Continuing | Stage::Lag(_));
+        Ok(events.iter().any(is_news)
+            || from < to && explain(log, (&plan.layout, &plan.relabels), (from, to), &[])?.iter().any(is_news))
     }
 }

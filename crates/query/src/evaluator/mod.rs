@@ -29,7 +29,7 @@ use self::chains::last_late;
 pub use self::excursions::{
     CHECKPOINT, Candidate, Events, ExcursionEvent, ExcursionFinder, Extent, Extremes, Follower, FoundRun, News, Placed,
     Preview, Proof as RunProof, Restatement, RuleTrial, RunEnd, RunFinder, SilentRun, Stage, Standing, Withdrawal,
-    as_repeatable, explain, has_mark, lasted_to, marked, restated_afresh,
+    as_repeatable, explain, explained_with, has_mark, lag_of, lasted_to, marked, restated_afresh,
 };
 pub use self::fill::{FillPass, Portion};
 use self::latest::{Latest, admitted};

@@ -24,7 +24,7 @@ pub(crate) struct Dating {
 }
 
 /// The time, given that the roots' is `now`. It is they who are behind only if the depot's clock and readings both say so.
-pub(super) fn present(cursor: Cursor, now: Time) -> Time {
+fn present(cursor: Cursor, now: Time) -> Time {
     cursor.newest.min(now + 1000 * Time::from(cursor.clock_error)).max(now)
 }
 
@@ -54,6 +54,11 @@ impl State {
         if cursor.fleet > before.fleet {
             self.note_date(depot, cursor.time, self.date_of(depot, cursor.time));
         }
+    }
+
+    /// How far a depot's log is ahead of both the network's time and its own clock.
+    pub(super) fn lead_of_log(&self, depot: DepotId) -> Millis {
+        (self.depots[depot as usize].dating.by - 1000 * Millis::from(self.cursor(depot).clock_error.max(0))).max(0)
     }
 
     /// Keeps the date of a cursor that showed a new fleet.

@@ -100,7 +100,7 @@ pub struct Excursion {
     /// It has not outlasted that.
     #[serde(default)]
     pub is_explained: bool,
-    /// Its newest reading that is known of, if its sensor uploads in batches.
+    /// It has surely lasted to this time: that of its logger's last upload, or the end of its explanation.
     uploaded_to: Option<Time>,
     #[serde(default)]
     alerts: AlertHistory,
@@ -184,6 +184,9 @@ pub struct ExcursionRecord {
     /// When each that is open and explained will no longer be. An entry may outlive that.
     #[serde(default)]
     expiring: Shared<BTreeSet<(Time, ExcursionId)>>,
+    /// How far the readings of each run that may be explained are behind log time, if they are.
+    #[serde(default)]
+    lags: Shared<BTreeMap<(DepotId, SensorNo, RuleId), Millis>>,
     /// By when each depot will have got back the room that its notes have used.
     #[serde(default)]
     notes_repaid_at: Shared<BTreeMap<DepotId, Mono>>,
@@ -378,7 +381,7 @@ impl State {
         events.iter().for_each(|event| self.note_number(report, event));
         self.note_retirements_shown(depot, before);
         self.note_ends_in_look_back(depot);
-        self.expire_explanations(self.cursor(depot).time);
+        self.expire_explanations(Some(depot));
         self.attach_unmatched_notes(depot, events);
     }
 
@@ -449,6 +452,7 @@ impl State {
             self.excursions.keep_newest(MOST_KEPT);
         }
         self.tidy_maintenance(now);
+        self.tidy_lags();
         self.excursions.outbox.tidy(now);
     }
 }

@@ -48,7 +48,11 @@ impl Liveness {
 
     /// Whether its last confirmation is older than this, even to a root that never knew that leader's clock.
     pub fn has_lapsed(&self, now: Mono, age: Duration) -> bool {
-        now - self.confirmed_at > age
+        self.unconfirmed_for(now) > age
+    }
+
+    pub(super) fn unconfirmed_for(&self, now: Mono) -> Duration {
+        now - self.confirmed_at
     }
 
     /// A report says that it confirmed in `age` ago.

@@ -429,7 +429,7 @@ impl State {
         self.tend_arrears();
         self.release_departing();
         self.review_allowances();
-        self.expire_explanations(time);
+        self.expire_explanations(None);
         self.review_catch_up();
         self.attach_recalled_notes();
         self.backlog.sweep(time, self.version);

@@ -86,6 +86,10 @@ impl State {
             self.move_depot(member.depot, member.cursor, &member.per_depot);
             let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
             self.date_cursor(member.depot, before, clock, (member.age < u16::MAX).then_some(age));
+            if member.age < u16::MAX {
+                let leeway = self.leeway(member.depot);
+                self.depots[member.depot as usize].liveness.confirm(self.now, clock, age, leeway);
+            }
             self.record_fleet_shown(member.depot, before, &member.excursions);
             self.take_excursions(member.depot, before, &member.excursions);
             self.drop_staged(member.depot);
@@ -93,7 +97,7 @@ impl State {
             if member.cursor.released > before.released {
                 self.record_release(member.depot);
             }
-            let (overdue_after, leeway) = (self.overdue_after(member.depot), self.leeway(member.depot));
+            let overdue_after = self.overdue_after(member.depot);
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
             depot.losses.add(&member.lost);
@@ -103,7 +107,6 @@ impl State {
             depot.liveness.hear(self.now, age, overdue_after);
             if member.age < u16::MAX {
                 depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));
-                depot.liveness.confirm(self.now, clock, age, leeway);
             }
             if has_moved {
                 depot.ownership.cursor_moved(before, member.cursor, age <= STALE_AFTER, self.ticks);

@@ -6,7 +6,7 @@ use std::ops::Range;
 use tiertrack_query::{Profile, Reading, Time};
 use tiertrack_root::Acknowledgement;
 
-use super::fixtures::{COLD, CUT, MEND, START, WARM, WIPE, hushed, now, plan, play};
+use super::fixtures::{COLD, CUT, MEND, ROOT, START, WARM, WIPE, hushed, now, plan, play};
 use super::on_site::at_depot;
 use crate::action::Action;
 use crate::clock::HOUR;
@@ -234,24 +234,63 @@ fn a_past_defrost_is_explained_in_whatever_order_its_readings_come() {
 }
 
 #[test]
-#[should_panic(expected = "an explained excursion has paged")]
-fn known_issue_a_defrost_pages_if_its_units_clock_is_slow_by_more_than_the_grace() {
-    let firsts = DEFROST.play_as(fridge(), &[], |began_at, second| DEFROST.readings(began_at - HOUR, second));
-    assert_eq!(firsts, [None; 2], "an explained excursion has paged");
+fn a_defrost_is_judged_by_its_units_own_clock_however_slow_that_is() {
+    let play = |story: Story, faults: &[(Time, Action)]| {
+        story.play_as(fridge(), faults, |began_at, second| story.readings(began_at - HOUR, second))
+    };
+    assert_eq!(play(DEFROST, &[]), [None; 2]);
+    assert_eq!(play(DEFROST, &[(20, Action::Reboot { depot: 1, error: 0 })]), [None; 2]);
+    assert_alarms_at(play(Story { warm: 10..90, ..DEFROST }, &[]), 40);
+    let [siren, page] = play(Story { warm: 10..90, ..DEFROST }, &[(20, CUT)]);
+    assert_alarms_at([siren, page.map(|second| second - 25)], 40);
 }
 
 #[test]
-#[should_panic(expected = "the siren has sounded")]
-fn known_issue_a_defrost_sounds_the_siren_of_a_depot_that_booted_with_a_slow_clock() {
-    let (mut world, node) = (fridge(), super::fixtures::DEPOT);
-    let (off, set_clock) = (Action::Unplug { node }, Action::SetClock { node, error: -128_000 });
-    play(&mut world, &[(CUT, 0), (off, 130_000), (set_clock, 0), (START, 15_000)]);
-    let began_at = now(&world);
-    for second in 0..50 {
-        world.send_to(node, &DEFROST.readings(began_at, second)).unwrap();
-        world.run_for(1000).unwrap();
-        assert!(world.sites[1].listing().unwrap().excursions().all(|it| it.is_explained), "the siren has sounded");
+fn a_slow_probe_that_falls_silent_pages_and_so_does_one_whose_clock_is_put_right() {
+    let story = Story { warm: 10..90, ..DEFROST };
+    let silent = story.play_as(fridge(), &[], |began_at, second| {
+        story.readings(began_at - HOUR, second).into_iter().filter(|it| it.sensor == 1 || second < 20).collect()
+    });
+    assert_alarms_at(silent, 40);
+    let put_right = |began_at, second| story.readings(began_at - if second < 20 { HOUR } else { 0 }, second);
+    assert_alarms_at(story.play_as(fridge(), &[], put_right), 20);
+}
+
+#[test]
+fn a_step_of_the_roots_time_neither_ends_an_explanation_nor_prolongs_it() {
+    let step = |error| [(18, Action::SetClock { node: ROOT, error }), (18, Action::AcceptClock { root: 0 })];
+    for error in [HOUR, -HOUR] {
+        assert_eq!(DEFROST.play(&step(error)), [None; 2], "{error}");
+        let [_, page] = Story { warm: 10..90, ..DEFROST }.play(&[&step(error)[..], &[(20, CUT)]].concat());
+        assert_alarms_at([page.map(|second| second - 25); 2], 40);
     }
+}
+
+/// The first second of a story at which the siren sounds and the last, at a depot whose readings are all ahead of its clock from `boot` on.
+fn siren_after_a_slow_boot(story: Story, boot: Time) -> Option<(Time, Time)> {
+    let (mut world, node, mut sounded) = (fridge(), super::fixtures::DEPOT, None);
+    let (off, set_clock) = (Action::Unplug { node }, Action::SetClock { node, error: -128_000 });
+    play(&mut world, &[(CUT, 0)]);
+    let mut began_at = now(&world);
+    for second in 0..90 {
+        if second == boot {
+            play(&mut world, &[(off, 130_000), (set_clock, 0), (START, 15_000)]);
+            began_at = now(&world) - 1000 * second;
+        }
+        world.send_to(node, &story.readings(began_at, second)).unwrap();
+        world.run_for(1000).unwrap();
+        if world.sites[1].listing().unwrap().excursions().any(|it| it.extent.end.is_none() && !it.is_explained) {
+            sounded = Some((sounded.map_or(second, |(first, _)| first), second));
+        }
+    }
+    sounded
+}
+
+#[test]
+fn a_depot_that_booted_with_a_slow_clock_sounds_its_siren_just_as_any_other() {
+    assert_eq!(siren_after_a_slow_boot(DEFROST, 0), None);
+    assert_eq!(siren_after_a_slow_boot(Story { warm: 10..60, ..DEFROST }, 0), Some((40, 59)));
+    assert_eq!(siren_after_a_slow_boot(Story { warm: 10..60, defrost: 0..0, ..DEFROST }, 30), Some((15, 59)));
 }
 
 /// A cut-off depot restarts with its clock ahead by `lead`, which dates its readings and a note. The unit stays warm, and its grace ends at 40 s.

@@ -124,6 +124,7 @@ impl Record {
             broke_at: if is_before_break { Some(-1) } else { broke_at.map(|it| it.logged_at) },
             reach,
             renewed_at: own().filter_map(|it| it.renewed_at).max(),
+            outlasted_at: own().filter_map(|it| it.outlasted_at).max(),
             may_repeat: false,
             is_interrupted: false,
             is_named_by_roots: self.0.get(&key).is_none_or(|it| it.is_named_by_roots || it.ordinal != ordinal),

@@ -9,6 +9,9 @@
 //! Nothing is carried from one step to the next. A spell that is still going on counts as lasting its `at_most`, so one that is never
 //! heard of again still ends.
 //!
+//! Those times are by the readings' clock, which may be slow. So an open run has lasted to its newest reading's time, plus the time since
+//! that was logged, and a step also tells each warm sensor's [lag](lag_of). A true clock has none, and costs nothing.
+//!
 //! A spell whose start has left the log explains nothing new. But it may have explained something before, so its end is still told, as a limit.
 //! That is so even while another such spell goes on, since that one may have begun too late.
 
@@ -23,6 +26,8 @@ use crate::{Layout, Log, Logged, Millis, Monitor, Profile, Record, Relabels, Rep
 
 /// A sensor is silent after this long without a reading, beyond what its profile allows.
 const SILENT_AFTER: Millis = 10_000;
+/// A lag is rounded down to this, so that the usual delay of a reading is none.
+const LAG_STEP: Millis = 2000;
 /// Stands for the start of a spell, if the log no longer has that.
 const LONG_AGO: Time = Time::MIN / 2;
 
@@ -47,7 +52,12 @@ pub fn explain(
     let mut news = Vec::new();
     for (group, turns) in groups.iter().zip(turns((log, &tip), &groups, (after, to))?) {
         let &Unless { rule, at_most, ref sensors, .. } = group.unless;
-        let mut tell = |sensor, stage| news.push(ExcursionEvent { rule, sensor, at: to, stage, extremes: None });
+        let event = |sensor, stage| ExcursionEvent { rule, sensor, at: to, stage, extremes: None };
+        let mut explained = BTreeSet::new();
+        let mut tell = |sensor, stage| {
+            explained.extend((!matches!(stage, Stage::UploadedTo(_))).then_some(sensor));
+            news.push(event(sensor, stage));
+        };
         group.uploads(&tip, after).for_each(|it| tell(it.sensor, Stage::UploadedTo(it.time)));
         // So a sensor that flaps faster than the rule's `for` causes no events.
         let last_listed = before.as_ref().map_or(Time::MAX, |before| group.last_listed(before, after));
@@ -69,12 +79,34 @@ pub fn explain(
                 }
             }
         }
+        for (sensor, last) in group.sensors_that_may_run(&tip) {
+            let earlier = || Some(lag_of(relabels.newest(sensor, &before.as_ref()?.last)?.logged));
+            let known = if explained.contains(&sensor) { 0 } else { earlier().unwrap_or(0) };
+            news.extend((lag_of(last) != known).then(|| event(sensor, Stage::Lag(lag_of(last)))));
+        }
     }
     Ok(news)
 }
 
+/// Until when a sensor's excursion with this start would be explained, if each cause's `later` readings were logged too. Those are
+/// in order, and newer than any that it has in the log.
+pub fn explained_with(
+    log: &dyn Log,
+    (layout, relabels): (&Layout, &Relabels),
+    (unless, start): (&Unless, Time),
+    (logged_by, later): (Time, &dyn Fn(SensorNo) -> Vec<Logged>),
+) -> io::Result<Option<Time>> {
+    let covers = Group { log, layout, relabels, unless }.covers_with((start, start), logged_by, later)?;
+    Ok(covers.sure.explains(start))
+}
+
+/// How far a sensor's clock is behind log time, to go by its newest reading. One that is fast, as it can be by a minute, has none.
+pub fn lag_of(newest: Logged) -> Millis {
+    (newest.logged_at - newest.time).max(0) / LAG_STEP * LAG_STEP
+}
+
 /// How long a run that is open `now` is taken to have lasted, given that it has a reading at `read_to`. Both are by the readings' clock,
-/// which log time may be far ahead of. A logger's run may have ended in readings that it has yet to upload.
+/// which is log time less the [lag](lag_of). A logger's run may have ended in readings that it has yet to upload.
 pub fn lasted_to(profile: Profile, now: Time, read_to: Time) -> Time {
     profile.uploads_every.map_or(now, |wait| now - wait - SILENT_AFTER).max(read_to)
 }
@@ -86,6 +118,7 @@ fn turns((log, tip): (&dyn Log, &Tip), groups: &[Group], (after, to): (Time, Tim
         group.stays().into_iter().flatten().for_each(|&no| by_cause.entry(no).or_default().push(place));
     }
     let places = |sensor| by_cause.get(&sensor).into_iter().flatten().copied();
+    let mut given_a_previous = BTreeSet::new();
     unless_gone(log.replay_all(after.min(to), to, &mut |logged_at, batch, records| {
         for &Replayed { reading, previous } in batch {
             for place in places(reading.sensor) {
@@ -98,9 +131,16 @@ fn turns((log, tip): (&dyn Log, &Tip), groups: &[Group], (after, to): (Time, Tim
             let &Record::Late { reading, before, after } = record else { continue };
             let times = before.into_iter().chain([reading, after]).map(|it| it.time);
             places(reading.sensor).for_each(|place| turns[place].extend(times.clone()));
+            let may_turn = |&place: &usize| groups[place].stay_reads_previous(reading.sensor);
+            given_a_previous.extend(places(reading.sensor).filter(may_turn).map(|it| (it, reading.sensor, after.time)));
         }
         ControlFlow::Continue(())
     }))?;
+    // Such a reading may have joined a spell or left one, and the next then ceases to begin its own, or begins one.
+    for (place, sensor, time) in given_a_previous {
+        let next = unless_gone(Series::new(log, groups[place].relabels.stay(&sensor), to).after(time))?;
+        turns[place].extend(next.flatten().map(|it| it.time));
+    }
     for (sensor, last) in by_cause.keys().filter_map(|&no| Some((no, tip.last_of(no)?))) {
         for place in places(sensor).filter(|&place| groups[place].may_hold(sensor, last)) {
             let falls_silent = (after..to).contains(&(last.logged_at + groups[place].silent_after(sensor)));
@@ -152,15 +192,21 @@ impl<'a> Group<'a> {
         lasts.fold(tip.newest().unwrap_or(time).max(time) - held_for, Time::max)
     }
 
-    /// The newest reading of each logger that has sent it since that log time, unless it shows that no run is open.
-    fn uploads(&self, tip: &Tip, after: Time) -> impl Iterator<Item = Numbered> {
-        let loggers = self.unless.sensors.iter().filter(|&&no| self.profile(no).uploads_every.is_some());
-        let lasts = loggers.filter_map(|&sensor| Some(Numbered { sensor, logged: tip.last_of(sensor)? }));
-        lasts.filter(move |last| {
-            let may_hold =
-                |it: &Monitor| it.predicate.reads_previous() || it.predicate.holds(last.logged, None::<Logged>);
-            last.logged_at > after && self.monitors().any(may_hold)
+    /// Each sensor with its newest reading, unless that shows that no run is open.
+    fn sensors_that_may_run(&self, tip: &Tip) -> impl Iterator<Item = (SensorNo, Logged)> {
+        let lasts =
+            self.unless.sensors.iter().filter_map(|&no| Some((no, self.relabels.newest(no, &tip.last)?.logged)));
+        lasts.filter(|&(_, last)| {
+            self.monitors().any(|it| it.predicate.reads_previous() || it.predicate.holds(last, None::<Logged>))
         })
+    }
+
+    /// The newest reading of each such logger that has sent it since that log time.
+    fn uploads(&self, tip: &Tip, after: Time) -> impl Iterator<Item = Numbered> {
+        let lasts = self.sensors_that_may_run(tip).filter(move |&(no, last)| {
+            self.profile(no).uploads_every.is_some() && last.logged_at > after && tip.last_of(no) == Some(last)
+        });
+        lasts.map(|(sensor, logged)| Numbered { sensor, logged })
     }
 
     fn silent_after(&self, sensor: SensorNo) -> Millis {
@@ -174,6 +220,10 @@ impl<'a> Group<'a> {
 
     fn reads_previous(&self, sensor: SensorNo) -> bool {
         self.unless.causes.iter().any(|it| it.0 == sensor && it.1.reads_previous())
+    }
+
+    fn stay_reads_previous(&self, sensor: SensorNo) -> bool {
+        self.relabels.stay(&sensor).iter().any(|&no| self.reads_previous(no))
     }
 
     fn may_hold(&self, sensor: SensorNo, logged: Logged) -> bool {
@@ -200,11 +250,23 @@ impl<'a> Group<'a> {
     }
 
     /// They are right for the starts in this range, over what was logged by that time.
-    fn covers(&self, (from, to): (Time, Time), logged_by: Time) -> io::Result<Covers> {
+    fn covers(&self, starts: (Time, Time), logged_by: Time) -> io::Result<Covers> {
+        self.covers_with(starts, logged_by, &|_| Vec::new())
+    }
+
+    fn covers_with(
+        &self,
+        (from, to): (Time, Time),
+        logged_by: Time,
+        later: &dyn Fn(SensorNo) -> Vec<Logged>,
+    ) -> io::Result<Covers> {
         let (&Unless { grace, at_most, .. }, mut sure, mut doubtful) = (self.unless, Vec::new(), Vec::new());
         for stay in self.stays() {
-            let (readings, is_from_first) =
+            let (mut readings, is_from_first) =
                 around(&Series::new(self.log, stay, logged_by), (from - self.unless.reach(), to + at_most))?;
+            if let Some(&sensor) = stay.last().filter(|_| readings.last().is_none_or(|it| it.time <= to + at_most)) {
+                readings.extend(later(sensor).into_iter().map(|logged| Numbered { sensor, logged }));
+            }
             // A spell that was going on at the first of these may be any age.
             let (mut spell, mut longest) = ((!is_from_first).then_some(LONG_AGO), None);
             for (place, &reading) in readings.iter().enumerate() {

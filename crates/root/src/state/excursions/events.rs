@@ -47,7 +47,10 @@ impl State {
         let ExcursionEvent { rule: rule_id, sensor, at, stage, extremes } = event;
         let Some(rule) = self.catalog.rules.get(rule_id) else { return };
         if let Stage::Explained { .. } | Stage::ExplainedAtMost { .. } = stage {
+            self.take_lag(report, event, 0);
             return self.take_explanation(report, event, ended_repeats);
+        } else if let Stage::Lag(lag) = stage {
+            return self.take_lag(report, event, lag);
         } else if let Stage::UploadedTo(time) = stage {
             return self.take_upload(report, event, time);
         } else if !self.is_due(report, &event) {

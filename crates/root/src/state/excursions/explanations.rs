@@ -1,10 +1,12 @@
 //! Which excursions are explained, as by a defrost, and so do not page.
 //!
-//! A depot says until when each is ([`tiertrack_query::explain`]). The roots' own clock ends that for one that is open, so a depot that is
-//! cut off in a defrost cannot hide a unit that stays warm.
+//! A depot says until when each is ([`tiertrack_query::explain`]). The roots end that for one that is open, so a depot that is
+//! cut off in a defrost cannot hide a unit that stays warm. They add log time up to the cursor, and their monotonic time after it, so no
+//! step of their clock ends an explanation or prolongs one.
 
+use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::STALE_AFTER;
-use tiertrack_query::{ExcursionEvent, Extremes, Relabels, RuleId, RunEnd, Stage, Time, lasted_to};
+use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Millis, Relabels, RuleId, RunEnd, Stage, Time, lasted_to};
 
 use super::merging::Run;
 use super::{ExcursionId, Report};
@@ -77,6 +79,28 @@ impl State {
         }
     }
 
+    pub(super) fn take_lag(
+        &mut self,
+        report: Report,
+        ExcursionEvent { rule, sensor, at, .. }: ExcursionEvent,
+        lag: Millis,
+    ) {
+        let id = ExcursionId { start: at, depot: report.depot, sensor, rule };
+        for key in self.run_numbers(&id, report.relabels).iter().map(|&sensor| (id.depot, sensor, rule)) {
+            if lag > 0 {
+                self.excursions.lags.insert(key, lag);
+            } else if self.excursions.lags.contains_key(&key) {
+                self.excursions.lags.remove(&key);
+            }
+        }
+    }
+
+    /// A run that is listed later has its lag told with its explanation.
+    pub(super) fn tidy_lags(&mut self) {
+        let record = &mut *self.excursions;
+        record.lags.retain(|key, _| record.open.contains_key(key) || record.repeats.contains_key(key));
+    }
+
     /// Only after all of a report's events is it known whether what they list is explained.
     fn review_explained(&mut self) {
         while !self.excursions.unreviewed.is_empty() {
@@ -84,27 +108,38 @@ impl State {
         }
     }
 
-    /// Call when the roots' time, or any depot's cursor, has reached `now`.
-    pub(in crate::state) fn expire_explanations(&mut self, now: Time) {
+    /// Call when one depot's cursor has moved, or with none when time has passed.
+    pub(in crate::state) fn expire_explanations(&mut self, depot: Option<DepotId>) {
         self.review_explained();
-        let due = Vec::from_iter(self.excursions.expiring.iter().copied().take_while(|it| it.0 < now));
+        let record = &self.excursions;
+        let of_depot = |depot| record.open_at(depot).filter_map(|id| Some((record.get(id)?.explained_until?, id)));
+        let due = match depot {
+            _ if record.expiring.is_empty() => return,
+            Some(depot) => Vec::from_iter(of_depot(depot).filter(|it| record.expiring.contains(it))),
+            None => Vec::from_iter(record.expiring.iter().copied()),
+        };
         for (until, id) in due {
-            if until < self.lasted_to(id) {
+            if until < self.cursor(id.depot).time + self.overdue(id.depot) && until < self.lasted_to(id) {
                 self.excursions.expiring.remove(&(until, id));
                 self.review_explanation(id);
             }
         }
     }
 
-    /// An open excursion is known to have lasted as far as its depot is covered. Past that, its end may be on its way for a while.
+    /// How long a depot's runs may have lasted past its cursor, less the time that word of their ends may be on its way.
+    fn overdue(&self, depot: DepotId) -> Duration {
+        (self.depots[depot as usize].liveness.unconfirmed_for(self.now) - STALE_AFTER).max(Duration::ZERO)
+    }
+
+    /// By its readings' clock. A log may have leapt ahead since the newest of those.
     fn lasted_to(&self, id: ExcursionId) -> Time {
-        let (cursor, now) = (self.cursor(id.depot), self.ticked_at.unwrap_or(0));
-        let date = crate::state::dating::present(cursor, now);
+        let lag = self.excursions.lags.get(&(id.depot, id.sensor, id.rule)).copied().unwrap_or(0);
+        let now = self.cursor(id.depot).time + self.overdue(id.depot) - lag.max(self.lead_of_log(id.depot));
         let sensors = &self.catalog.depots[id.depot as usize].sensors;
         let relabels = sensors[usize::from(id.sensor)].retired.map(|_| Relabels::of(sensors)).unwrap_or_default();
         let profile = sensors[usize::from(relabels.last(id.sensor))].profile();
         let uploaded_to = self.excursions.get(id).and_then(|it| it.uploaded_to).unwrap_or(Time::MIN);
-        lasted_to(profile, cursor.time.min(date).max(now - STALE_AFTER), uploaded_to)
+        lasted_to(profile, now, uploaded_to)
     }
 
     fn review_explanation(&mut self, id: ExcursionId) {
@@ -116,6 +151,10 @@ impl State {
         let is_explained = extent.is_explained(lasted_to);
         let expiry = extent.explained_until.filter(|_| is_explained && extent.end.is_none());
         record.expiring.extend(expiry.map(|until| (until, id)));
+        if let Some(until) = extent.explained_until.filter(|_| !is_explained && extent.end.is_none()) {
+            // A reading that is slower to come than the last must not explain it again, and so have it page twice.
+            record.recounting(id, |it| it.uploaded_to = it.uploaded_to.max(Some(until + 1)));
+        }
         if is_explained == was_explained && (is_explained || !has_lost_excuse) {
             return;
         }

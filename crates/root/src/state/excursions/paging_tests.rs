@@ -53,6 +53,7 @@ fn report(state: &mut State, depot: DepotId, second: Time, events: &[ExcursionEv
     let (before, version) = (state.cursor(depot), state.catalog.version);
     let cursor = &mut state.depots[depot as usize].reported.cursor;
     (cursor.time, cursor.fleet, cursor.version) = (at(second), version, version);
+    state.depots[depot as usize].liveness.confirm(state.now, state.leader.clock, Duration::ZERO, Duration::ZERO);
     state.take_excursions(depot, before, events);
 }
 
