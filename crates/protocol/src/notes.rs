@@ -1,12 +1,13 @@
 //! The notes that people write on excursions, at a root or at a depot.
 //!
-//! A note is known by its author and its words, and by no time or number. So it may arrive any number of times, by any way, with others'
-//! notes in between, and is listed once.
+//! A note may arrive any number of times, by any way, with others' notes in between, and is listed once. It is known by its author and
+//! its words, unless it says when its author last saw the list. One who has seen their own note there, and writes it again, means another.
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Millis, RuleId, Time};
 
 use crate::END_OF_TIME;
+use crate::timing::CLOCKS_AGREE;
 
 /// In characters.
 pub const LONGEST_NOTE: usize = 1000;
@@ -62,6 +63,17 @@ impl GivenNote {
         Acknowledgement { by: self.by.clone(), at: self.at, note: self.note.clone() }
     }
 
+    /// Whether it has a `seen_at` that can be true.
+    pub fn is_dated_by_author(&self) -> bool {
+        self.seen_at.is_some_and(|seen_at| seen_at <= self.at + CLOCKS_AGREE)
+    }
+
+    /// Whether it may be that note sent again.
+    pub fn is_copy_of(&self, listed: &Acknowledgement) -> bool {
+        let has_seen_it = self.is_dated_by_author() && self.seen_at > Some(listed.at + CLOCKS_AGREE);
+        (&self.by, &self.note) == (&listed.by, &listed.note) && !has_seen_it
+    }
+
     /// The time that it is judged by.
     pub fn counts_at(&self) -> Time {
         self.seen_at.map_or(self.at, |seen_at| seen_at.max(0).min(self.at))
@@ -71,8 +83,9 @@ impl GivenNote {
 /// How a depot showed an excursion to a note's author. The roots may never see it so.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sight {
-    /// How long before the note that was.
+    /// The longest before the note's date that this may have been. It is zero only if its author did not say, and the date is sure.
     pub age: Millis,
+    /// Or as less than late readings had shown it to be by the time that the note was sent.
     pub was_explained: bool,
     pub was_over: bool,
 }
@@ -98,6 +111,11 @@ pub struct DepotNote {
 impl DepotNote {
     fn names(&self) -> [&str; 4] {
         [&self.excursion, &self.sensor, &self.rule, &self.acknowledgement.by]
+    }
+
+    /// Whether it may be that note sent again. If its author said when they saw the list, its depot has told it from its copies.
+    pub fn is_copy_of(&self, listed: &Acknowledgement) -> bool {
+        listed.repeats(&self.acknowledgement) && (self.sight.age == 0 || listed.at == self.acknowledgement.at)
     }
 
     /// In bytes, roughly.

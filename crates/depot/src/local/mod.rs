@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Now;
-use tiertrack_protocol::notes::{Acknowledgement, DepotNote, GivenNote, Sight};
+use tiertrack_protocol::notes::{Acknowledgement, DepotNote, GivenNote};
 use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Floor, Follower, Log, Millis, News, RuleId, Stage, Time, Tip, is_gone};
 use xxhash_rust::xxh3::xxh3_64;
@@ -66,6 +66,8 @@ struct Progress {
     began_after: Time,
     /// A run reaches back to that.
     lacks_a_beginning: bool,
+    /// The last that it knew of. After a restart, it is all that dates a note until the roots are heard again.
+    roots_time: Time,
 }
 
 /// Tells one log's readings from another's. A mark would not do, since news of the catalog is logged at the first log time that is not sealed,
@@ -117,7 +119,8 @@ impl LocalExcursions {
 
     /// Does one slice of work, and returns whether there is more. A step of the depot must follow, which sends any notes.
     pub fn tend<L: Log>(&mut self, depot: &mut Depot<L>, now: Now, files: &mut dyn SideFiles) -> io::Result<bool> {
-        self.notes.send(depot, now.mono, files);
+        self.progress.roots_time = depot.clock.roots_time(now.mono).unwrap_or(self.progress.roots_time);
+        self.notes.send(depot, (now.mono, &self.progress.record), files);
         let has_more = self.follow(depot, now)?;
         if !has_more && let Some(follower) = &self.follower {
             // A siren must not wait for a disk that fails to give those.
@@ -143,6 +146,7 @@ impl LocalExcursions {
         let note_for = |id: &String| {
             let listing = self.listing.as_ref()?;
             let it = listing.excursions().find(|it| it.id == *id)?;
+            let listed_to = self.progress.place.map_or(it.listed_at, |place| place.0);
             Some(DepotNote {
                 excursion: id.clone(),
                 sensor: listing.name_of(it.sensor).to_owned(),
@@ -150,17 +154,13 @@ impl LocalExcursions {
                 rule_id: self.progress.record.rule_of(id),
                 from: it.extent.start,
                 to: it.extent.end.unwrap_or(given.at),
-                listed_to: self.progress.place.map_or(it.listed_at, |place| place.0),
+                listed_to,
                 acknowledgement: given.as_listed(),
-                sight: Sight {
-                    age: given.at - given.counts_at(),
-                    was_explained: it.is_explained,
-                    was_over: it.extent.end.is_some(),
-                },
+                sight: it.sight(listed_to, (given.at - given.counts_at()).max(given.is_dated_by_author().into())),
             })
         };
         let notes = ids.iter().map(|id| note_for(id).ok_or_else(|| NoteError::Unknown(id.clone())));
-        let kept = self.notes.add(notes.collect::<Result<_, _>>()?, files)?;
+        let kept = self.notes.add(notes.collect::<Result<_, _>>()?, (given, self.progress.roots_time), files)?;
         self.listing.iter_mut().for_each(|listing| listing.notes = self.notes.all());
         Ok(kept.unwrap_or_else(|| given.as_listed()))
     }

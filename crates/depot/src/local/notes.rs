@@ -11,13 +11,14 @@ use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::clock::LogClock;
 use tiertrack_protocol::message::DepotToHub;
-use tiertrack_protocol::notes::{Acknowledgement, DepotNote, Sight};
+use tiertrack_protocol::notes::{Acknowledgement, DepotNote, GivenNote, Sight};
 use tiertrack_protocol::relay::{Body, Outcome, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{CLOCKS_AGREE, RELAY_TIMEOUT};
 use tiertrack_query::{Log, Millis, RuleId, Time};
 
 use super::SideFiles;
+use super::record::Record;
 use crate::Depot;
 
 /// It is JSON, since nothing else has what it holds and so every release must read it.
@@ -52,7 +53,8 @@ pub(super) struct Kept {
     /// It was written just after this, by a clock that has yet to be compared with the roots'.
     #[serde(skip)]
     unconfirmed_at: Option<Mono>,
-    /// How far ahead that clock turned out to be. Only the roots are to allow for it, since the depot's own list went by the same clock.
+    /// How far ahead of the roots' time its date may be. Until that clock has been compared, it is as far as they were last known to have
+    /// got. Only the roots are to allow for it, since the depot's own list went by the same clock.
     #[serde(default)]
     lead: Millis,
 }
@@ -103,21 +105,22 @@ impl Notes {
     pub fn add(
         &mut self,
         notes: Vec<DepotNote>,
+        (given, roots_time): (&GivenNote, Time),
         files: &mut dyn SideFiles,
     ) -> Result<Option<Acknowledgement>, NoteError> {
         let (mut all, mut repeats) = (ByExcursion::clone(&self.all), Vec::new());
         for note in notes {
-            let (own, given) = (all.entry(note.excursion.clone()).or_default(), &note.acknowledgement);
-            let earlier = || own.iter().map(|kept| &kept.note.acknowledgement);
-            let repeat = earlier().find(|it| it.repeats(given)).cloned();
-            if let Some(limit) = given.lacks_room(earlier()).filter(|_| repeat.is_none()) {
+            let own = all.entry(note.excursion.clone()).or_default();
+            let copied = own.iter().rposition(|kept| given.is_copy_of(&kept.note.acknowledgement));
+            let earlier = own.iter().map(|kept| &kept.note.acknowledgement);
+            if let Some(limit) = note.acknowledgement.lacks_room(earlier).filter(|_| copied.is_none()) {
                 return Err(NoteError::NoRoom(format!("excursion {} already has {limit}", note.excursion)));
             }
-            match own.iter_mut().find(|kept| kept.note.acknowledgement.repeats(given)) {
-                Some(kept) => kept.said_again = Some((note.listed_to, note.sight)),
-                None => {
-                    own.push(Kept { note, taken_by: None, said_again: None, unconfirmed_at: self.alone_at, lead: 0 })
-                }
+            let repeat = copied.map(|place| own[place].note.acknowledgement.clone());
+            let lead = self.alone_at.map_or(0, |_| (given.at - roots_time).max(0));
+            match copied {
+                Some(place) => own[place].said_again = Some((note.listed_to, note.sight)),
+                None => own.push(Kept { note, taken_by: None, said_again: None, unconfirmed_at: self.alone_at, lead }),
             }
             repeats.push(repeat);
         }
@@ -155,9 +158,10 @@ impl Notes {
             all.extend((!others.is_empty()).then_some((old, others)));
             let own = all.entry(id.clone()).or_default();
             for kept in moved {
-                if !own.iter().any(|it| {
-                    it.note.rule_id == kept.note.rule_id && it.note.acknowledgement.repeats(&kept.note.acknowledgement)
-                }) {
+                if !own
+                    .iter()
+                    .any(|it| it.note.rule_id == kept.note.rule_id && kept.note.is_copy_of(&it.note.acknowledgement))
+                {
                     own.push(Kept { note: DepotNote { excursion: id.clone(), ..kept.note }, ..kept });
                 }
             }
@@ -173,16 +177,15 @@ impl Notes {
             return;
         }
         for kept in Arc::make_mut(&mut self.all).values_mut().flatten() {
-            let written_at = kept.unconfirmed_at.take().and_then(|mono| clock.roots_time(mono));
-            let lead = written_at.map_or(0, |time| kept.note.acknowledgement.at - time);
-            if lead > CLOCKS_AGREE.as_millis() {
-                (kept.lead, self.is_unsaved) = (lead, true);
+            if let Some(written_at) = kept.unconfirmed_at.take().and_then(|mono| clock.roots_time(mono)) {
+                let lead = kept.note.acknowledgement.at - written_at;
+                (kept.lead, self.is_unsaved) = (if lead > CLOCKS_AGREE.as_millis() { lead } else { 0 }, true);
             }
         }
     }
 
     /// Takes the roots' replies, and sends what is due.
-    pub fn send<L: Log>(&mut self, depot: &mut Depot<L>, mono: Mono, files: &mut dyn SideFiles) {
+    pub fn send<L: Log>(&mut self, depot: &mut Depot<L>, (mono, record): (Mono, &Record), files: &mut dyn SideFiles) {
         self.confirm_dates(depot.clock, mono);
         let (roots, replies) = (depot.roots_for_notes(), std::mem::take(&mut depot.note_replies));
         let mut is_changed = std::mem::take(&mut self.is_unsaved);
@@ -216,7 +219,10 @@ impl Notes {
                 depot.note_replies.insert(id, None);
                 let logged_to = earlier.map(|it| it.logged_to).or(depot.log.last_time()).unwrap_or(0);
                 let age = (kept.note.sight.age + kept.lead).min(kept.note.acknowledgement.at);
-                let sight = Sight { age, ..kept.note.sight };
+                let listed = record.all().find(|it| it.id == kept.note.excursion);
+                let is_outdated = listed.is_some_and(|it| it.was_renewed_since(kept.note.listed_to, kept.note.sight));
+                let sight =
+                    Sight { age, was_explained: kept.note.sight.was_explained || is_outdated, ..kept.note.sight };
                 let note = DepotNote { listed_to: kept.note.listed_to.max(logged_to), sight, ..kept.note.clone() };
                 let message = DepotToHub::Relayed(
                     Relayed { peer: 0, id, body: Body::Note(note.into()) }.signed_by(&*depot.notary),

@@ -14,8 +14,8 @@ use tiertrack_protocol::notes::Sight;
 use tiertrack_protocol::share::Reach;
 use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_query::{
-    ExcursionEvent, Extent, Extremes, Limit, Log, Logged, Restatement, RuleCaption, RuleId, RunEnd, Sensor, SensorNo,
-    Stage, Time, Tip, lag_of, lasted_to, sensor_in_ids,
+    ExcursionEvent, Extent, Extremes, Limit, Log, Logged, Millis, Restatement, RuleCaption, RuleId, RunEnd, Sensor,
+    SensorNo, Stage, Time, Tip, lag_of, lasted_to, sensor_in_ids,
 };
 
 pub(super) use self::adopting::RootsList;
@@ -64,10 +64,21 @@ pub struct LocalExcursion {
 }
 
 impl LocalExcursion {
+    /// How it was shown to someone whose list was this old, now that the list has reached a log time.
+    pub(super) fn sight(&self, listed_to: Time, age: Millis) -> Sight {
+        let was_explained = self.is_explained || self.outlasted_at > Some(listed_to - age);
+        Sight { age, was_explained, was_over: self.extent.end.is_some() }
+    }
+
+    /// Whether late readings have undone what the author of a note saw.
+    pub(super) fn was_renewed_since(&self, listed_to: Time, sight: Sight) -> bool {
+        self.renewed_at > Some(listed_to - sight.age)
+    }
+
     /// Than the author of a note saw it, when the list had reached a log time.
     pub(super) fn is_no_worse_than(&self, listed_to: Time, sight: Sight) -> bool {
         let looked_well = sight.was_explained || sight.was_over && self.extent.end.is_none();
-        let is_recent = Some(listed_to - sight.age) >= self.renewed_at.max(self.outlasted_at);
+        let is_recent = !self.was_renewed_since(listed_to, sight) && self.outlasted_at <= Some(listed_to);
         self.is_explained || is_recent && !looked_well
     }
 

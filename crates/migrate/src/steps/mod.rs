@@ -12,6 +12,7 @@ mod coverage;
 mod excursions;
 mod fleet_history;
 mod note;
+mod notes;
 mod numbers;
 mod previous;
 mod retirements;
@@ -51,6 +52,7 @@ pub const ALL: &[(Release, Steps)] = &[
     (Release::V0_4, since_0_4::STEPS),
     (Release::V0_5, retirements::STEPS),
     (Release::V0_5, previous::STEPS),
+    (Release::V0_5, notes::STEPS),
     (Release::V0_5, since_0_5::STEPS),
     (Release::V0_5, fleet_history::STEPS),
 ];

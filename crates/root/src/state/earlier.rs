@@ -23,5 +23,6 @@ impl State {
             *self = std::mem::take(self).rederived();
         }
         self.mark_past_sliding_alarms();
+        self.judge_earlier_answers();
     }
 }

@@ -5,6 +5,7 @@
 //! depot may have no log left to tell of it: a change of rule, a retirement, or a lost disk.
 
 mod acknowledgements;
+mod answers;
 #[cfg(test)]
 mod any_order_tests;
 mod belated;
@@ -107,9 +108,6 @@ pub struct Excursion {
     /// Under release 0.5.0, late readings may have split its run. The last part had lasted its `for` by this time, so no cut ends it sooner.
     #[serde(default)]
     reaches_to: Option<Time>,
-    /// By a note's time, the earlier one at which its author saw this. It is `None` if they saw no cause for alarm, and there is one.
-    #[serde(default)]
-    notes_seen_at: Box<[(Time, Option<Time>)]>,
     /// Another version of its rule was in force for its run, and explains it no further than this.
     explained_at_most: Option<Time>,
     /// The later version of its rule that was in force for all of its run, and gives it its severity.
@@ -498,8 +496,8 @@ mod tests {
             record.begin(id(no), Excursion { extremes, ..Excursion::default() });
         }
         (1..6).for_each(|no| record.end(id(no), no * PAGE, false, 0));
-        let note = Arc::new(Acknowledgement { by: "ann".into(), at: 0, note: "seen".into() });
-        [1, 4, 4].into_iter().for_each(|no| record.add_note(id(no), note.clone(), 0));
+        let answer = Some(answers::Answer { after: None, weight: answers::Weight::Taken });
+        [1, 4, 4].into_iter().for_each(|no| record.recounting(id(no), |it| it.alerts.answer = answer));
         record.keep_newest(3);
         let listed = |before, only| Vec::from_iter(record.newest_first(before, only).map(|(id, _)| id.sensor));
         assert_eq!((listed(None, false), listed(None, true)), (vec![5, 4, 3, 0], vec![5, 3, 0]));

@@ -318,9 +318,8 @@ fn is_taken_by_a_note_after_a_defrost(lead: Time, written_at: Time) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the note does not count")]
-fn known_issue_a_fast_clocks_note_just_after_a_defrost_does_not_count() {
-    assert!(is_taken_by_a_note_after_a_defrost(0, 50));
-    assert!(is_taken_by_a_note_after_a_defrost(40_000, 90));
-    assert!(is_taken_by_a_note_after_a_defrost(40_000, 50), "the note does not count");
+fn a_note_just_after_a_defrost_counts_however_fast_its_depots_clock_is() {
+    for (lead, written_at) in [(0, 50), (40_000, 90), (40_000, 50), (0, 42)] {
+        assert!(is_taken_by_a_note_after_a_defrost(lead, written_at), "{lead} ms fast, at {written_at} s");
+    }
 }

@@ -107,9 +107,8 @@ fn a_fast_clocks_note_answers_a_page_only_if_it_was_written_after_the_maintenanc
 }
 
 #[test]
-#[should_panic(expected = "it counts as an answer")]
-fn known_issue_a_fast_clock_dates_a_note_after_its_maintenance_if_its_depot_restarts_again() {
-    assert!(!is_taken_by_a_fast_clocks_note(10_000, 1), "it counts as an answer");
+fn a_note_that_a_second_restart_leaves_undated_answers_no_page_after_a_maintenance() {
+    assert_eq!([10_000, 35_000].map(|wait| is_taken_by_a_fast_clocks_note(wait, 1)), [false; 2]);
 }
 
 #[test]

@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use tiertrack_protocol::maintenance::{Maintenance, MaintenanceWindow};
 use tiertrack_query::{Extent, Time, Version};
-use tiertrack_root::{Change, Command, ExcursionId, State};
+use tiertrack_root::{Acknowledgement, Change, Command, ExcursionId, State};
 
 use crate::roster::{Node, Roster};
+use crate::staff::is_staffs;
 
 #[derive(Default)]
 pub struct Judge {
@@ -21,6 +22,8 @@ pub struct Judge {
     versions: BTreeMap<Version, Time>,
     /// By the ids that people see.
     pages: BTreeMap<String, Vec<Time>>,
+    /// When each note that was made at the roots came. Its date may be anything.
+    arrivals: BTreeMap<(String, String, String), Time>,
 }
 
 impl Judge {
@@ -34,6 +37,15 @@ impl Judge {
                 self.windows.iter_mut().filter(|it| it.0.id == *id).for_each(|it| it.1 = Some(*time));
             }
             _ => drop(self.versions.insert(state.catalog().version + 1, *time)),
+        }
+    }
+
+    /// Call after each commit.
+    pub fn note_arrivals(&mut self, now: Time, state: &State) {
+        for (id, it) in state.excursions().newest_first(None, false) {
+            for note in it.notes().filter(|note| !is_staffs(note)) {
+                self.arrivals.entry((text_of(id, state), note.by.clone(), note.note.clone())).or_insert(now);
+            }
         }
     }
 
@@ -124,7 +136,10 @@ impl Judge {
                 let is_over = extent.end.is_some_and(|end| end <= time && !since(end).all(is_held));
                 from.max(extent.explained_until.unwrap_or(from)) <= time && (is_over || !is_held(time))
             };
-            let (pages, notes) = (self.pages.get(&text), Vec::from_iter(it.notes().map(|note| note.at)));
+            let made_at = |note: &Acknowledgement| {
+                self.arrivals.get(&(text.clone(), note.by.clone(), note.note.clone())).copied().unwrap_or(note.at)
+            };
+            let (pages, notes) = (self.pages.get(&text), Vec::from_iter(it.notes().map(made_at)));
             ensure!(
                 pages.is_some_and(|all| all.iter().any(|&at| from <= at)) || notes.iter().copied().any(could_page),
                 "a page is missed: {text}, {id:?}, {extent:?}, is free from {free}, and has pages {pages:?} and notes {notes:?} at {now}, under {:?}",

@@ -61,8 +61,12 @@ impl World {
     /// Call after each commit.
     pub fn page(&mut self) -> Result<()> {
         let at = self.now;
-        let Some(on_call) = self.on_call.as_mut().filter(|it| it.look_at <= at) else { return Ok(()) };
+        let Some(on_call) = self.on_call.as_mut() else { return Ok(()) };
         let Some((leader, time)) = self.control.leader.zip(self.control.time_in_use(at)) else { return Ok(()) };
+        on_call.judge.note_arrivals(time, &self.control.state);
+        if at < on_call.look_at {
+            return Ok(());
+        }
         on_call.look_at = at + LOOK_EVERY;
         let (paged, delivered) = on_call.alertmanager.look(&self.control.state, (at, time), leader);
         for id in paged {

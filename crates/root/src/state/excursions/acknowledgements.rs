@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use tiertrack_protocol::notes::GivenNote;
-use tiertrack_query::{Problems, Time};
+use tiertrack_query::Problems;
 
+use super::answers::{Arrival, Weight};
 use super::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord};
 use crate::{Outcome, State};
 
@@ -13,28 +14,6 @@ impl Excursion {
     /// The last note.
     pub fn acknowledged(&self) -> Option<&Acknowledgement> {
         self.acknowledgements.last().map(Arc::as_ref)
-    }
-
-    /// A note from while it was shown as explained, or as over, does not count.
-    pub fn is_acknowledged(&self) -> bool {
-        self.notes_count_at()
-            .map(|[seen_at, _]| seen_at)
-            .chain(self.alerts.repeated_at)
-            .any(|at| Some(at) >= self.alerts.renewed_at.max(self.alerts.noticed_at))
-    }
-
-    /// The time that each of its notes is judged by, if it can count at all, and the time at which it was made.
-    pub(super) fn notes_count_at(&self) -> impl Iterator<Item = [Time; 2]> {
-        let judged = |at| self.notes_seen_at.iter().find(|it| it.0 == at).map_or(Some(at), |it| it.1);
-        self.notes().filter_map(move |note| Some([judged(note.at)?, note.at]))
-    }
-
-    fn insert_note(&mut self, place: usize, note: Arc<Acknowledgement>, counts_at: Option<Time>) {
-        if counts_at != Some(note.at) {
-            self.notes_seen_at = [&self.notes_seen_at[..], &[(note.at, counts_at)]].concat().into();
-        }
-        let (earlier, later) = self.acknowledgements.split_at(place);
-        self.acknowledgements = [earlier, &[note], later].concat().into();
     }
 
     /// Whether it needs someone to acknowledge it.
@@ -48,22 +27,16 @@ impl Excursion {
 }
 
 impl ExcursionRecord {
-    /// Of one that it has already, only the time is kept.
-    pub(super) fn add_note(&mut self, id: ExcursionId, given: Arc<Acknowledgement>, counts_at: Time) {
+    /// `place` is given the notes that it has.
+    pub(super) fn list_note(
+        &mut self,
+        id: ExcursionId,
+        note: Arc<Acknowledgement>,
+        place: impl FnOnce(&[Arc<Acknowledgement>]) -> usize,
+    ) {
         self.recounting(id, |it| {
-            if it.notes().any(|it| it.repeats(&given)) {
-                it.alerts.repeated_at = it.alerts.repeated_at.max(Some(counts_at));
-            } else {
-                it.insert_note(it.acknowledgements.len(), given, Some(counts_at));
-            }
-        });
-    }
-
-    /// For one that may have been on its way while later ones were written.
-    pub(super) fn insert_note(&mut self, id: ExcursionId, given: Arc<Acknowledgement>, counts_at: Option<Time>) {
-        self.recounting(id, |it| {
-            let place = it.acknowledgements.iter().rposition(|it| it.at <= given.at).map_or(0, |place| place + 1);
-            it.insert_note(place, given, counts_at);
+            let (earlier, later) = it.acknowledgements.split_at(place(&it.acknowledgements));
+            it.acknowledgements = [earlier, &[note], later].concat().into();
         });
     }
 }
@@ -73,10 +46,10 @@ impl State {
     pub(in crate::state) fn acknowledge(&mut self, ids: &[ExcursionId], note: GivenNote) -> Outcome {
         let (record, given, mut new) = (&self.excursions, note.as_listed(), Vec::new());
         let Some(first) = ids.first().and_then(|&id| record.get(id)) else { return Outcome::NotFound };
-        let kept = first.notes().find(|it| it.repeats(&given)).unwrap_or(&given).clone();
+        let kept = self.earlier_copy(first, &note).unwrap_or(&given).clone();
         for &id in ids {
             let Some(excursion) = record.get(id) else { return Outcome::NotFound };
-            if excursion.notes().any(|it| it.repeats(&given)) || new.contains(&id) {
+            if self.earlier_copy(excursion, &note).is_some() || new.contains(&id) {
                 continue;
             }
             if let Some(limit) = given.lacks_room(excursion.notes()) {
@@ -98,9 +71,27 @@ impl State {
         Outcome::Acknowledged(kept)
     }
 
+    /// Release 0.5.0 listed no author's words twice.
+    fn earlier_copy<'a>(&self, it: &'a Excursion, given: &GivenNote) -> Option<&'a Acknowledgement> {
+        let is_copy = |listed: &&Acknowledgement| match self.is_as_release_0_5() {
+            true => listed.repeats(&given.as_listed()),
+            false => given.is_copy_of(listed),
+        };
+        it.notes().filter(is_copy).last()
+    }
+
     pub(super) fn add_note(&mut self, ids: &[ExcursionId], given: &GivenNote) {
         let note = Arc::new(given.as_listed());
-        ids.iter().unique().for_each(|&id| self.excursions.add_note(id, note.clone(), given.counts_at()));
+        for &id in ids.iter().unique() {
+            let is_copy = self.excursions.get(id).is_some_and(|it| self.earlier_copy(it, given).is_some());
+            if !is_copy {
+                self.excursions.list_note(id, note.clone(), <[_]>::len);
+            }
+            // A retry has the `seen_at` of its first, and so can answer nothing more than that did.
+            let may_be_late = is_copy && (!given.is_dated_by_author() || self.is_as_release_0_5());
+            let most = if may_be_late { Weight::Repeated } else { Weight::Taken };
+            self.judge_note(id, given.at, Arrival { seen_from: given.counts_at(), has_sight: false, most });
+        }
     }
 
     pub(super) fn title_of(&self, id: ExcursionId) -> String {

@@ -8,6 +8,7 @@
 //! audit log shows it, and it is kept until its run is listed.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::Act;
@@ -17,7 +18,8 @@ use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_query::{DepotId, ExcursionEvent};
 
-use super::{Excursion, ExcursionId};
+use super::answers::{Arrival, Weight};
+use super::{Acknowledgement, Excursion, ExcursionId};
 use crate::State;
 
 /// A depot may add this much at once, and gets it back over a day. It is some 5,000 notes of a sentence each.
@@ -82,13 +84,17 @@ impl State {
                 Outcome::Unknown
             };
         };
-        if excursion.notes().any(|it| it.repeats(&note.acknowledgement)) {
+        if self.has_copy(excursion, note) {
+            if !self.is_as_release_0_5() {
+                self.judge_depot_note(id, note, Weight::Repeated);
+            }
             return Outcome::Taken;
         } else if note.acknowledgement.lacks_room(excursion.notes()).is_some() {
             return Outcome::Conflict;
         }
-        // The end or the explanation that its author saw may be yet to come, too.
-        let is_early = !has_all && excursion.is_worse_than_seen(note);
+        // The end, the explanation or the end of that which its author saw may be yet to come, too.
+        let is_still_explained = excursion.is_explained && !note.sight.was_explained && !self.is_as_release_0_5();
+        let is_early = !has_all && (excursion.is_worse_than_seen(note) || is_still_explained);
         if is_early || !(is_recalled || self.enter_depot_note(depot, note, 1)) {
             return Outcome::Unknown;
         }
@@ -98,9 +104,24 @@ impl State {
 
     fn add_depot_note(&mut self, depot: DepotId, id: ExcursionId, note: &DepotNote) {
         self.audit_depot_note(depot, &self.title_of(id), note);
-        let counts = self.excursions.get(id).is_some_and(|it| !it.is_worse_than_seen(note));
-        let counts_at = counts.then_some(note.acknowledgement.at - note.sight.age);
-        self.excursions.insert_note(id, note.acknowledgement.clone().into(), counts_at);
+        // It may have been on its way while later ones were written.
+        let given = &note.acknowledgement;
+        let place =
+            |notes: &[Arc<Acknowledgement>]| notes.iter().rposition(|it| it.at <= given.at).map_or(0, |it| it + 1);
+        self.excursions.list_note(id, given.clone().into(), place);
+        self.judge_depot_note(id, note, Weight::Taken);
+    }
+
+    fn judge_depot_note(&mut self, id: ExcursionId, note: &DepotNote, most: Weight) {
+        if self.excursions.get(id).is_some_and(|it| !it.is_worse_than_seen(note)) {
+            let (at, seen_from) = (note.acknowledgement.at, note.acknowledgement.at - note.sight.age);
+            self.judge_note(id, at, Arrival { seen_from, has_sight: true, most });
+        }
+    }
+
+    fn has_copy(&self, it: &Excursion, note: &DepotNote) -> bool {
+        it.notes()
+            .any(|listed| note.is_copy_of(listed) || self.is_as_release_0_5() && listed.repeats(&note.acknowledgement))
     }
 
     fn audit_depot_note(&mut self, depot: DepotId, title: &str, DepotNote { acknowledgement: given, .. }: &DepotNote) {
@@ -111,7 +132,7 @@ impl State {
 
     fn keep_unmatched(&mut self, depot: DepotId, note: &DepotNote, is_recalled: bool) -> Outcome {
         let is_same = |(at, kept): &(DepotId, DepotNote)| {
-            (*at, &kept.excursion) == (depot, &note.excursion) && kept.acknowledgement.repeats(&note.acknowledgement)
+            (*at, &kept.excursion) == (depot, &note.excursion) && note.is_copy_of(&kept.acknowledgement)
         };
         if self.excursions.unmatched_notes.get(&note.sensor).is_some_and(|kept| kept.iter().any(is_same)) {
             return Outcome::Taken;
@@ -140,9 +161,9 @@ impl State {
             let mut kept = self.excursions.unmatched_notes.remove(&name).unwrap_or_default();
             kept.retain(|(made_at, note)| {
                 let Some((id, _)) = self.subject_of(*made_at, note) else { return true };
-                let (given, notes) =
-                    (&note.acknowledgement, || self.excursions.get(id).into_iter().flat_map(|it| it.notes()));
-                let (is_new, has_room) = (!notes().any(|it| it.repeats(given)), given.lacks_room(notes()).is_none());
+                let Some(it) = self.excursions.get(id) else { return true };
+                let (is_new, has_room) =
+                    (!self.has_copy(it, note), note.acknowledgement.lacks_room(it.notes()).is_none());
                 if is_new && has_room {
                     self.add_depot_note(*made_at, id, note);
                 }

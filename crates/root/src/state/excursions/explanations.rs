@@ -166,7 +166,7 @@ impl State {
             });
             return record.outbox.forget(id);
         }
-        record.recounting(id, |it| it.renew(now));
+        record.recounting(id, |it| it.begin_page(now));
         record.raise_alert(&self.catalog, id);
         extent.end.into_iter().for_each(|_| record.outbox.ended(id, now));
     }

@@ -12,9 +12,8 @@ use super::ExcursionRecord;
 use crate::state::timeline::Timeline;
 use crate::{Outcome, State};
 
+/// Those that have ended make room first.
 const MOST_WINDOWS: usize = 1000;
-/// With those that have ended, and that pages still rest on.
-const MOST_KEPT: usize = 2 * MOST_WINDOWS;
 /// After its end. A depot that was cut off may bring excursions that lie within it.
 const KEPT_FOR: Millis = 30 * 86_400_000;
 
@@ -119,19 +118,23 @@ impl State {
     }
 
     /// The place of the one that is to make room for another, if any must.
-    fn window_to_drop(&self, now: Time) -> Option<usize> {
-        let (windows, pages) = (self.excursions.maintenance(), self.pages());
-        let can_go = |it: &MaintenanceWindow| it.to <= now && (windows.len() >= MOST_KEPT || !pages.rest_on(it, now));
-        (windows.len() >= MOST_WINDOWS).then(|| windows.iter().position(can_go))?
+    fn window_to_drop(&mut self, now: Time) -> Option<usize> {
+        let windows = self.excursions.maintenance();
+        let place = windows.iter().position(|it| it.to <= now).filter(|_| windows.len() >= MOST_WINDOWS)?;
+        self.settle_pages(now);
+        Some(place)
     }
 
     pub(super) fn tidy_maintenance(&mut self, now: Time) {
-        if self.excursions.maintenance.is_empty() {
-            return;
+        if !self.excursions.maintenance.is_empty() {
+            self.settle_pages(now);
+            self.excursions.maintenance.retain(|window| now - KEPT_FOR < window.to);
         }
+    }
+
+    /// Has each excursion keep what the windows that have ended mean for its page, so that those may go.
+    fn settle_pages(&mut self, now: Time) {
         self.excuse(now);
-        // A page's identity may rest on a window, for as long as its excursion lasts.
-        let oldest = self.excursions.notices().next().map_or(Time::MAX, |(id, _)| id.start);
-        self.excursions.maintenance.retain(|window| oldest.min(now - KEPT_FOR) < window.to);
+        self.note_freed(now, |_| true);
     }
 }

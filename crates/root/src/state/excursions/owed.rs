@@ -6,12 +6,14 @@
 //! Alertmanager pages once for each set of labels. So a page that may follow another has a time of its own, which becomes a label.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::timing::CLOCK_TOLERANCE;
+use tiertrack_protocol::timing::CLOCKS_AGREE;
 use tiertrack_query::{Catalog, DepotId, Relabels, Shared, Time};
 
+use super::answers::{Answer, Weight};
 use super::maintenance::Whereabouts;
 use super::{Excursion, ExcursionId, ExcursionRecord, MaintenanceWindow};
 use crate::state::timeline::Timeline;
@@ -22,14 +24,16 @@ use crate::{Notice, State};
 pub(super) struct AlertHistory {
     /// When the roots last stopped showing it as explained, or as over. Whoever wrote a note before that saw no cause for alarm.
     pub renewed_at: Option<Time>,
+    /// The same, the last time that late readings were the cause.
+    pub worsened_at: Option<Time>,
     /// It had an alert before that.
     pub has_alerted: bool,
     /// Its notice was dropped, since maintenance covered it. Late readings may yet widen it.
     pub is_excused: bool,
-    /// When a root was last sent one of its notes again. That may be a person who used the same words, or a retry that came late.
-    pub repeated_at: Option<Time>,
-    /// That of its last page, once it has a note. One from before that counts in the list no more than it does for the page.
-    pub noticed_at: Option<Time>,
+    /// The end of the last maintenance that it is known to have outlasted. It outlives that window, and goes back only if the
+    /// excursion proves to have ended sooner.
+    pub freed_at: Option<Time>,
+    pub answer: Option<Answer>,
 }
 
 /// The last page that an excursion is owed, or has had.
@@ -55,50 +59,49 @@ impl OwedPage {
 }
 
 impl Excursion {
-    /// Of those up to a time. A note from the future was dated by a wrong clock, and may have been written at any time.
-    fn note_times(&self, repeated_at: Option<Time>, to: Time) -> impl Iterator<Item = [Time; 2]> {
-        self.notes_count_at().chain(repeated_at.map(|at| [at; 2])).filter(move |&[at, _]| at <= to)
+    /// Call when late readings have opened it again, or made it worse than a note knew.
+    pub(super) fn renew(&mut self, now: Time) {
+        self.begin_page(now);
+        self.alerts.worsened_at = self.alerts.renewed_at;
     }
 
     /// Call when it is no longer explained, excused or over.
-    pub(super) fn renew(&mut self, now: Time) {
-        let after = self
-            .note_times(self.alerts.repeated_at, now + CLOCK_TOLERANCE)
-            .map(|[at, _]| at)
-            .chain(self.alerts.renewed_at)
-            .map(|at| at + 1);
-        (self.alerts.renewed_at, self.is_explained) = (Some(after.fold(now, Time::max)), false);
-        self.alerts.is_excused = false;
+    pub(super) fn begin_page(&mut self, now: Time) {
+        let after = self.alerts.renewed_at.max(self.alerts.freed_at).map_or(now, |at| now.max(at + 1));
+        self.alerts = AlertHistory { renewed_at: Some(after), is_excused: false, answer: None, ..self.alerts };
+        self.is_explained = false;
     }
 
-    /// If its readings are dated ahead, a note from its depot may be older than both its start and its listing.
-    fn earliest(&self, id: ExcursionId, now: Time) -> Time {
-        self.notes_count_at().flatten().fold(self.start(id).min(self.listed_at).min(now), Time::min)
+    /// The last stretch of it that is neither explained nor `held`, and the end of the maintenance that came before.
+    fn last_free(&self, id: ExcursionId, held: &RangeSet<Time>, now: Time) -> (Option<Range<Time>>, Option<Time>) {
+        let start = self.start(id);
+        let first = self.explained_until.map_or(start, |until| until.max(start));
+        let stretch = held.gaps(&(first..self.end.unwrap_or(now + 1).max(first + 1))).last();
+        let ends = held.iter().map(|span| span.end);
+        let freed_at = ends.filter(|end| stretch.as_ref().is_some_and(|it| (start + 1..=it.start).contains(end))).max();
+        let known = self.alerts.freed_at.filter(|&at| at < self.end.unwrap_or(Time::MAX) && at <= now + CLOCKS_AGREE);
+        (stretch, freed_at.max(known))
+    }
+
+    /// A maintenance that began after its end holds nothing.
+    fn is_held_within(&self, held: &RangeSet<Time>, times: Range<Time>) -> bool {
+        held.overlapping(&times).any(|span| self.end.is_none_or(|end| span.start < end))
     }
 
     /// `held` has the times at which its sensor is under maintenance.
     fn page(&self, id: ExcursionId, notice: &Notice, held: &RangeSet<Time>, now: Time) -> Option<OwedPage> {
-        let (start, AlertHistory { renewed_at, has_alerted, .. }) = (self.start(id), self.alerts);
-        let first = self.explained_until.map_or(start, |until| until.max(start));
-        let unexplained = first..self.end.unwrap_or(now + 1).max(first + 1);
-        let Some(stretch) = held.gaps(&unexplained).last() else {
+        let AlertHistory { renewed_at, has_alerted, answer, .. } = self.alerts;
+        let (Some(stretch), freed_at) = self.last_free(id, held, now) else {
             return self.end.is_none().then_some(OwedPage { is_held: true, ..OwedPage::default() });
         };
-        let freed_at = held.iter().map(|span| span.end).rfind(|end| (start + 1..=stretch.start).contains(end));
         let noticed_at = freed_at.max(renewed_at.filter(|_| has_alerted));
-        let free_from = freed_at.max(renewed_at).max(self.explained_until).unwrap_or(Time::MIN);
-        let is_held_at = |time| held.get(&time).is_some_and(|span| self.end.is_none_or(|end| span.start < end));
-        // A note that is sent again may only be a late retry, so it stops no page but one that has been sent.
-        let repeated_at = self.alerts.repeated_at.filter(|_| notice.has_paged(noticed_at));
-        // One that is dated ahead waits for its date, since a maintenance may begin first.
-        let is_taken = self
-            .note_times(repeated_at, now)
-            .any(|[seen_at, made_at]| seen_at >= free_from && !is_held_at(seen_at) && !is_held_at(made_at));
+        let enough = if notice.has_paged(noticed_at) { Weight::Repeated } else { Weight::Taken };
+        let is_taken = answer.is_some_and(|it| it.after >= freed_at && it.weight >= enough);
         let is_paid = self.is_withdrawn() || notice.has_paged(noticed_at) || is_taken && self.end > Some(stretch.end);
         Some(OwedPage {
             noticed_at,
-            since: free_from.max(self.listed_at),
-            is_held: is_held_at(now) && (self.end.is_none() || !is_paid),
+            since: freed_at.max(renewed_at).unwrap_or(Time::MIN).max(self.listed_at),
+            is_held: self.is_held_within(held, now..now + 1) && (self.end.is_none() || !is_paid),
             is_taken,
             is_paid,
         })
@@ -136,29 +139,30 @@ impl Pages {
 
     /// Whether, with this notice, its page is taken only because that has been sent and a note was then repeated.
     pub(super) fn is_taken_by_repeat(&self, id: ExcursionId, notice: &Notice, now: Time) -> bool {
-        self.record.get(id).filter(|it| it.alerts.repeated_at.is_some()).is_some_and(|it| {
-            let held = self.held((id, it), &mut HashMap::new(), now);
-            let is_taken = |notice| it.page(id, notice, &held, now).is_some_and(|page| page.is_taken);
-            is_taken(notice) && !is_taken(&Notice::default())
-        })
+        self.record.get(id).filter(|it| it.alerts.answer.is_some_and(|it| it.weight == Weight::Repeated)).is_some_and(
+            |it| {
+                let held = self.held((id, it), &mut HashMap::new(), now);
+                let is_taken = |notice| it.page(id, notice, &held, now).is_some_and(|page| page.is_taken);
+                is_taken(notice) && !is_taken(&Notice::default())
+            },
+        )
     }
 
-    /// Whether any page that is owed, or any note on one, is judged by a window.
-    pub(super) fn rest_on(&self, window: &MaintenanceWindow, now: Time) -> bool {
-        let mut relabels = HashMap::new();
-        self.record.notices().any(|(id, _)| {
-            let from = self.record.get(id).map(|it| it.earliest(id, now)).filter(|&from| from < window.to);
-            from.is_some_and(|from| !self.whereabouts(id, &mut relabels, from).held_by(window).is_empty())
-        })
+    /// The end of the maintenance that an excursion's page follows at the last of these times, and whether it was held at any of them.
+    pub(super) fn holds(&self, id: ExcursionId, times: Range<Time>) -> Option<(Option<Time>, bool)> {
+        let it = self.record.get(id)?;
+        let held = self.held((id, it), &mut HashMap::new(), times.start);
+        Some((it.last_free(id, &held, times.end - 1).1, it.is_held_within(&held, times)))
     }
 
+    /// From `since` on, and for all of the excursion.
     fn held(
         &self,
         (id, it): (ExcursionId, &Excursion),
         relabels: &mut HashMap<DepotId, Relabels>,
-        now: Time,
+        since: Time,
     ) -> RangeSet<Time> {
-        let (from, mut sensor, mut held) = (it.earliest(id, now), None, RangeSet::new());
+        let (from, mut sensor, mut held) = (it.start(id).min(it.listed_at).min(since), None, RangeSet::new());
         for window in self.record.maintenance().iter().filter(|window| from < window.to) {
             held.extend(sensor.get_or_insert_with(|| self.whereabouts(id, relabels, from)).held_by(window));
         }
@@ -191,18 +195,23 @@ impl State {
 
     /// Has the list ask for a new note wherever the end of a maintenance has brought a new page.
     pub(in crate::state) fn review_notes(&mut self, now: Time) {
+        self.note_freed(now, |it| it.alerts.answer.is_some());
+    }
+
+    /// Has some of the excursions that are owed a page keep the end of the maintenance that it follows.
+    pub(super) fn note_freed(&mut self, now: Time, is_wanted: impl Fn(&Excursion) -> bool) {
         if self.excursions.maintenance().is_empty() {
             return;
         }
         let (pages, mut relabels) = (self.pages(), HashMap::new());
-        let changed = Vec::from_iter(pages.record.notices().filter_map(|(id, notice)| {
-            let it = pages.record.get(id).filter(|it| it.acknowledged().is_some())?;
-            let page = it.page(id, notice, &pages.held((id, it), &mut relabels, now), now);
-            Some((id, page.and_then(|it| it.noticed_at))).filter(|new| new.1 != it.alerts.noticed_at)
+        let changed = Vec::from_iter(pages.record.notices().filter_map(|(id, _)| {
+            let it = pages.record.get(id).filter(|it| is_wanted(it))?;
+            let (_, freed_at) = it.last_free(id, &pages.held((id, it), &mut relabels, now), now);
+            (freed_at != it.alerts.freed_at).then_some((id, freed_at))
         }));
         drop(pages);
-        for (id, noticed_at) in changed {
-            self.excursions.recounting(id, |it| it.alerts.noticed_at = noticed_at);
+        for (id, freed_at) in changed {
+            self.excursions.recounting(id, |it| it.alerts.freed_at = freed_at);
         }
     }
 

@@ -92,6 +92,8 @@ struct Story {
     notes: Vec<Time>,
     /// Those of every note at the roots. Otherwise each has its own.
     words: Option<&'static str>,
+    /// They have no `seen_at`.
+    is_bare: bool,
     depot_notes: Vec<Time>,
     /// What the author of each note saw.
     sight: Sight,
@@ -131,11 +133,8 @@ impl Story {
             if self.notes.contains(&second) {
                 let ids = state.excursions.newest_first(None, false).map(|it| it.0).collect();
                 let note = self.words.map_or(second.to_string(), String::from);
-                change(
-                    &mut state,
-                    second,
-                    Change::Acknowledge { ids, note, seen_at: Some(at(second) - self.sight.age) },
-                );
+                let seen_at = (!self.is_bare).then_some(at(second) - self.sight.age);
+                change(&mut state, second, Change::Acknowledge { ids, note, seen_at });
             }
             for (id, _, page) in state.pages().owed(at(second)).filter(|it| !it.2.is_held) {
                 if !page.is_taken && !page.is_paid {
@@ -249,8 +248,8 @@ fn a_note_on_what_was_shown_as_explained_stops_no_page() {
 }
 
 #[test]
-fn the_words_of_an_earlier_note_take_an_excursion_but_cancel_no_page() {
-    let defrost = Story { defrost_to: Some(30), words: Some("seen"), ..warm(10..999) };
+fn the_words_of_an_earlier_note_take_an_excursion_but_cancel_no_page_if_they_may_be_a_retry() {
+    let defrost = Story { defrost_to: Some(30), words: Some("seen"), is_bare: true, ..warm(10..999) };
     for (again, is_taken) in [(25, false), (31, true), (60, true)] {
         let (pages, state) = Story { notes: vec![20, again], ..defrost.clone() }.play();
         let (id, page) = state.pages().owed(at(LAST)).map(|it| (it.0, it.2)).next().unwrap();
@@ -487,9 +486,8 @@ fn a_note_that_is_made_in_a_maintenance_stops_no_page_for_readings_that_are_date
     let mut state = founded();
     change(&mut state, 10, window(10..40));
     report(&mut state, 0, 70, &[event(30, Stage::Found { start: at(50), end: RunEnd::At(at(60)) })]);
-    state.excursions.amend(ExcursionId { start: at(50), depot: 0, sensor: 0, rule: 0 }).listed_at = at(70);
-    let note = Arc::new(depot_note(50, 35).acknowledgement);
-    state.excursions.insert_note(ExcursionId { start: at(50), depot: 0, sensor: 0, rule: 0 }, note, Some(at(35)));
+    state.ticked_at = Some(at(70));
+    assert_eq!(state.take_depot_note(0, &DepotNote { to: at(60), ..depot_note(50, 35) }), Outcome::Taken);
     assert_eq!(Vec::from_iter(state.pages().owed(at(70)).map(|it| it.2.is_taken)), [false]);
 }
 
@@ -514,11 +512,14 @@ fn the_list_asks_for_a_new_note_once_a_maintenance_has_ended() {
 }
 
 #[test]
-fn a_note_that_is_dated_just_ahead_stops_no_page_if_a_maintenance_begins_before_its_date() {
+fn a_note_that_is_dated_ahead_answers_only_the_page_that_it_came_in() {
     let (mut state, id) = (founded(), ExcursionId { start: at(10), depot: 0, sensor: 0, rule: 0 });
     report(&mut state, 0, 15, &[event(15, Stage::Confirmed(at(10)))]);
-    change(&mut state, 24, Change::Acknowledge { ids: vec![id], note: "seen".into(), seen_at: None });
-    assert_eq!([20, 24].map(|second| state.pages().owed(at(second)).any(|it| it.2.is_taken)), [false, true]);
+    state.ticked_at = Some(at(20));
+    change(&mut state, 3600, Change::Acknowledge { ids: vec![id], note: "seen".into(), seen_at: None });
+    change(&mut state, 22, window(22..30));
+    let taken = [20, 30, 4000].map(|second| state.pages().owed(at(second)).any(|it| it.2.is_taken));
+    assert_eq!(taken, [true, false, false]);
 }
 
 /// What roots owe at the end, once they are restored from before an excursion and have this one's history.
@@ -580,13 +581,16 @@ fn known_issue_restored_roots_page_again_for_an_excursion_that_is_over() {
 }
 
 #[test]
-fn a_window_that_a_page_rests_on_makes_no_room_for_another() {
-    let (_, mut state) = Story { notes: vec![50], ..warm(35..999) }.under(5..10).under(30..60).play();
-    (1000..2001).for_each(|from| change(&mut state, LAST, window(from..from + 1)));
-    let page = state.pages().owed(at(LAST)).map(|it| it.2).next().unwrap();
-    assert_eq!((page.noticed_at, page.is_taken), (Some(at(60)), false));
-    let starts = state.excursions.maintenance().iter().map(|it| it.from);
-    assert!(starts.eq([30].into_iter().chain(1000..2000).map(at)), "the other has gone, and the last is refused");
+fn a_page_keeps_its_identity_and_its_answer_once_its_window_has_made_room_for_another() {
+    for (notes, is_taken) in [(vec![], false), (vec![50], false), (vec![70], true)] {
+        let (_, mut state) = Story { notes, ..warm(35..999) }.under(5..10).under(30..60).play();
+        (1000..2001).for_each(|from| change(&mut state, LAST, window(from..from + 1)));
+        let starts = state.excursions.maintenance().iter().map(|it| it.from);
+        assert!(starts.eq((1000..2000).map(at)), "both have gone, and the last is refused");
+        state.take_depot_note(0, &depot_note(35, 55));
+        let page = state.pages().owed(at(LAST)).map(|it| it.2).next().unwrap();
+        assert_eq!((page.noticed_at, page.is_taken), (Some(at(60)), is_taken));
+    }
 }
 
 /// The fridge was a spare, under number 0, and now has vaccines, under 1. A depot tells each number of its own unit's spells.
@@ -642,16 +646,6 @@ fn noted_in_the_first_of(others: impl Iterator<Item = Range<Time>>) -> State {
 
 #[test]
 #[should_panic(expected = "its note counts")]
-fn known_issue_a_window_that_a_page_rests_on_is_dropped_at_two_thousand() {
-    let mut state = noted_in_the_first_of(std::iter::once(30..40));
-    let second = state.excursions.maintenance()[1].clone();
-    state.excursions.maintenance.resize(2000, second);
-    change(&mut state, LAST, window(1000..1001));
-    assert!(state.pages().owed(at(LAST)).any(|it| !it.2.is_taken), "its note counts");
-}
-
-#[test]
-#[should_panic(expected = "its note counts")]
 fn known_issue_restored_roots_drop_a_window_that_a_page_rests_on() {
     let state = noted_in_the_first_of((-1000..0).map(|from| from..from + 1));
     let owed = owed_after_restore(&state, &[event(40, Stage::Confirmed(at(35)))], true);
@@ -660,8 +654,7 @@ fn known_issue_restored_roots_drop_a_window_that_a_page_rests_on() {
 
 /// An open excursion is escalated unless its page is held or taken. Here the page that follows the maintenance does not yet count as sent.
 #[test]
-#[should_panic(expected = "it is left to escalate")]
-fn known_issue_a_repeated_note_does_not_stop_an_early_escalation() {
+fn a_note_in_an_earlier_ones_words_stops_an_early_escalation() {
     let stops_escalation = |words: &str| {
         let (mut state, id) = (founded(), ExcursionId { start: at(10), depot: 0, sensor: 0, rule: 0 });
         let note =
@@ -676,5 +669,34 @@ fn known_issue_a_repeated_note_does_not_stop_an_early_escalation() {
         page.is_taken
     };
     assert!(stops_escalation("still mine"));
-    assert!(stops_escalation("mine"), "it is left to escalate");
+    assert!(stops_escalation("mine"));
+}
+
+#[test]
+fn a_second_note_in_the_same_words_is_listed_and_a_retry_of_either_is_not() {
+    let (mut state, id) = (founded(), ExcursionId { start: at(10), depot: 0, sensor: 0, rule: 0 });
+    report(&mut state, 0, 100, &[event(15, Stage::Confirmed(at(10)))]);
+    let at_root = [(20, Some(19)), (30, Some(19)), (31, None), (32, Some(9000)), (40, Some(39)), (50, Some(39))];
+    for (second, seen) in at_root {
+        change(
+            &mut state,
+            second,
+            Change::Acknowledge { ids: vec![id], note: "checked".into(), seen_at: seen.map(at) },
+        );
+    }
+    for (second, age) in [(41, 500), (41, 500), (60, 0)] {
+        let acknowledgement = Acknowledgement { by: "shift".into(), at: at(second), note: "checked".into() };
+        let note = DepotNote { acknowledgement, sight: Sight { age, ..Sight::default() }, ..depot_note(10, second) };
+        assert_eq!(state.take_depot_note(0, &note), Outcome::Taken);
+    }
+    assert_eq!(Vec::from_iter(state.excursions.get(id).unwrap().notes().map(|it| it.at)), [20, 40, 41].map(at));
+}
+
+#[test]
+fn a_note_stays_an_answer_if_the_roots_time_steps_back() {
+    let (_, mut state) = Story { defrost_to: Some(30), ..warm(10..999) }.play();
+    let ids = state.excursions.open().collect();
+    state.ticked_at = Some(at(-3600));
+    change(&mut state, -3600, Change::Acknowledge { ids, note: "mine".into(), seen_at: Some(at(-3601)) });
+    assert!(state.pages().owed(at(-3599)).any(|it| it.2.is_taken));
 }

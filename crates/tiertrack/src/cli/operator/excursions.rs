@@ -146,7 +146,9 @@ pub fn run(Args { action, filter, output }: Args) -> anyhow::Result<()> {
         None => output.print(filter.page(&client, None)?, describe),
         Some(Action::Export(after)) => export(&client, &after.or(filter)),
         Some(Action::Acknowledge { ids, note }) => {
-            client.post("/api/v1/excursions/acknowledge", &json!({"ids": ids, "note": note}))?;
+            // It tells a note in an earlier one's words from a retry. It is the roots' time, since this machine's clock may be wrong.
+            let seen_at = client.get("/api/v1/sources?limit=0").ok().and_then(|it| it["time"].as_i64());
+            client.post("/api/v1/excursions/acknowledge", &json!({"ids": ids, "note": note, "seen_at": seen_at}))?;
             output.print(json!({"acknowledged": ids}), |_: Value| format!("Acknowledged {}.\n", ids.join(", ")))
         }
         Some(Action::Recheck { sensor, from, to }) => {
