@@ -1,6 +1,6 @@
 # A fast clock's note just after a defrost may not count
 
-It is [open](../../docs/known-issues/wrong/a-fast-clocks-note-just-after-a-defrost-may-not-count.md). No fix has been built.
+It is open. No fix has been built.
 
 **Found** by reading the code of [the fix for a fast clock's notes](fast-clocks-note-stops-the-escalation.md), whose cost it is. It has been reproduced in the simulator, but not on real processes.
 

@@ -1,6 +1,6 @@
 # A fast clock dates a note after its maintenance
 
-It is fixed, unless the depot [restarts again before it reaches the roots](../../docs/known-issues/wrong/a-fast-clock-dates-a-note-after-its-maintenance.md).
+It is fixed, unless the depot restarts again before it reaches the roots.
 
 **Found by** an outside test of pages, against a real Alertmanager.
 

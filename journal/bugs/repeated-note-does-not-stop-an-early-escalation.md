@@ -1,6 +1,6 @@
 # A repeated note does not stop an escalation that falls due before its alert counts as paged
 
-It is [open](../../docs/known-issues/wrong/a-repeated-note-does-not-stop-an-early-escalation.md). No fix has been built.
+It is open. No fix has been built.
 
 **Found** while [repeated notes were made to outlive a restore](restore-undoes-a-repeated-note.md).
 

@@ -98,12 +98,18 @@ impl Plan {
 }
 
 impl World {
-    /// The time up to which a sensor's readings should have been covered. Log time may be ahead of the truth, and a logger is waited for.
+    /// The time up to which a sensor's readings should have been covered, by their own clock: that of its newest, plus the time since
+    /// that was logged. Log time may be ahead of the truth, and a logger is waited for.
     fn heard_to(&self, depot: usize, sensor: SensorNo) -> Time {
-        let sensor = &self.oracle.roster.depots[depot].sensors[usize::from(sensor)];
+        let (truth, entry) = (&self.oracle.truths[depot], &self.oracle.roster.depots[depot]);
+        let numbers =
+            (0..entry.sensors.len()).filter(|&no| entry.first_of_stay(no) == entry.first_of_stay(sensor.into()));
+        let newest = numbers.rev().find_map(|no| truth.chain(no, truth.covered_to).next()).map(|fact| fact.logged);
+        let lag = newest.map_or(0, |it| (it.logged_at - it.reading.time).max(0));
+        let sensor = &entry.sensors[usize::from(sensor)];
         let profiles = sensor.profiles.iter().map(|it| it.1).chain([sensor.profile_in(sensor.added.unwrap_or(0))]);
         let wait = profiles.filter_map(|it| it.uploads_every).max().map_or(0, |wait| wait + SILENT_AFTER);
-        self.oracle.truths[depot].covered_to.min(EPOCH + self.now) - wait
+        (truth.covered_to - lag).min(EPOCH + self.now) - wait
     }
 
     /// Call once the oracle has followed the last command.

@@ -86,7 +86,7 @@ pub fn are_sane_events(events: &[ExcursionEvent], cursor: Cursor, sensors: usize
             Stage::Explained { from, to, until } | Stage::ExplainedAtMost { from, to, until } => {
                 [from, to, until].iter().all(|it| (0..2 * crate::END_OF_TIME).contains(it))
             }
-            Stage::Lag(lag) => (0..=cursor.time).contains(&lag),
+            Stage::Lag(lag) => (0..crate::END_OF_TIME).contains(&lag),
             Stage::Continuing | Stage::History | Stage::Belated => true,
         };
         is_reading

@@ -56,9 +56,10 @@ impl State {
         }
     }
 
-    /// How far a depot's log is ahead of both the network's time and its own clock.
+    /// How far a depot's log is ahead of both its own clock and the latest that the network's time has been.
     pub(super) fn lead_of_log(&self, depot: DepotId) -> Millis {
-        (self.depots[depot as usize].dating.by - 1000 * Millis::from(self.cursor(depot).clock_error.max(0))).max(0)
+        let (cursor, lived_to) = (self.cursor(depot), self.depots[depot as usize].dating.lived_to);
+        lived_to.map_or(0, |it| cursor.time - it - 1000 * Millis::from(cursor.clock_error.max(0))).max(0)
     }
 
     /// Keeps the date of a cursor that showed a new fleet.

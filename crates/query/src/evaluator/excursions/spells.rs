@@ -26,7 +26,7 @@ use crate::{Layout, Log, Logged, Millis, Monitor, Profile, Record, Relabels, Rep
 
 /// A sensor is silent after this long without a reading, beyond what its profile allows.
 const SILENT_AFTER: Millis = 10_000;
-/// A lag is rounded down to this, so that the usual delay of a reading is none.
+/// A lag is rounded to this. One that is less is the usual delay of a reading, and counts as none.
 const LAG_STEP: Millis = 2000;
 /// Stands for the start of a spell, if the log no longer has that.
 const LONG_AGO: Time = Time::MIN / 2;
@@ -102,7 +102,8 @@ pub fn explained_with(
 
 /// How far a sensor's clock is behind log time, to go by its newest reading. One that is fast, as it can be by a minute, has none.
 pub fn lag_of(newest: Logged) -> Millis {
-    (newest.logged_at - newest.time).max(0) / LAG_STEP * LAG_STEP
+    let lag = newest.logged_at - newest.time;
+    if lag < LAG_STEP { 0 } else { (lag + LAG_STEP / 2) / LAG_STEP * LAG_STEP }
 }
 
 /// How long a run that is open `now` is taken to have lasted, given that it has a reading at `read_to`. Both are by the readings' clock,
