@@ -259,7 +259,12 @@ impl Record {
                 // The roots hear of that only if it is in the report that ends the run.
                 return has_changed && depot.ends_of(rule, sensor).into_iter().flatten().any(|end| end < at);
             }
-            Stage::UploadedTo(_) | Stage::Lag(_) | Stage::Restated { .. } | Stage::Run { .. } | Stage::History | Stage::Belated => {
+            Stage::UploadedTo(_)
+            | Stage::Lag(_)
+            | Stage::Restated { .. }
+            | Stage::Run { .. }
+            | Stage::History
+            | Stage::Belated => {
                 return false;
             }
             _ if depot.is_past_its_end(&event) => return false,

@@ -22,7 +22,7 @@ pub struct Judge {
     versions: BTreeMap<Version, Time>,
     /// By the ids that people see.
     pages: BTreeMap<String, Vec<Time>>,
-    /// When each note that was made at the roots came. Its date may be anything.
+    /// When each note that was made at the roots came. Its date may be anything, and is true if it is within a second of that.
     arrivals: BTreeMap<(String, String, String), Time>,
 }
 
@@ -137,7 +137,8 @@ impl Judge {
                 from.max(extent.explained_until.unwrap_or(from)) <= time && (is_over || !is_held(time))
             };
             let made_at = |note: &Acknowledgement| {
-                self.arrivals.get(&(text.clone(), note.by.clone(), note.note.clone())).copied().unwrap_or(note.at)
+                let came = self.arrivals.get(&(text.clone(), note.by.clone(), note.note.clone())).copied();
+                came.filter(|came| (note.at - came).abs() > 1000).unwrap_or(note.at)
             };
             let (pages, notes) = (self.pages.get(&text), Vec::from_iter(it.notes().map(made_at)));
             ensure!(

@@ -46,7 +46,7 @@ impl Excursion {
 impl State {
     /// `dated` is the note's own date, by some root's clock. It is believed only as far as it tells the time since the last tick.
     pub(super) fn judge_note(&mut self, id: ExcursionId, dated: Time, Arrival { seen_from, has_sight, most }: Arrival) {
-        let now = self.ticked_at.map_or(dated, |at| dated.clamp(at, at + 2 * TICK));
+        let now = self.ticked_at.filter(|&at| !(at..=at + 2 * TICK).contains(&dated)).unwrap_or(dated);
         let (pages, written) = (self.pages(), seen_from.min(now)..now + 1);
         let Some((it, (freed_at, was_held))) = pages.record.get(id).zip(pages.holds(id, written.clone())) else {
             return;
