@@ -41,3 +41,8 @@ and the search for windows that some page rests on.
 - **A repeat with no `seen_at` is the same bytes as a late retry.** Treating it as no answer at all would break programs that always use the same words, so it still stops a page that has been sent.
 - **A second note in the same words is one whose author had seen the first:** its `seen_at` is over 2 s after that. No identity had to be stored. The command line takes its `seen_at` from the roots, since a slow laptop's would void its notes.
 - The simulator's judge went by a note's date, which its shift draws at random. It now goes by the arrival. It found that a date far ahead, when it was clamped to a second after the last tick, let a note count from 3 ms before a maintenance's end. Such a date is now ignored.
+
+## A note's way up
+
+While the budget had nothing to spare, a note shared an eighth of its hub's share with the depots' comparisons. Under a limit of 0.6% that let one through in 75 s, and some never went.
+Short notes now have a pace of their own, half of the share. The plan is `a-note-never-gets-through-a-low-limit-5000551`. A long note still waits for room to spare.

@@ -20,6 +20,8 @@ const MOST_LOOKUPS: usize = 8;
 const SHARES: u64 = 4;
 /// While it has none, small ones go up at one part in this many of that share. A busy network may have none for days.
 const TRICKLE: u64 = 8;
+/// Short notes may stop a page, so they do not queue for that trickle: they have one part in this many to themselves.
+const NOTES_PART: u64 = 2;
 /// A parcel that has not gone up by now would be answered too late. Its depot is told, and sends a small one next.
 const PATIENCE: Duration = Duration::from_secs(8);
 
@@ -34,6 +36,8 @@ pub(super) struct Relay {
     next_at: Mono,
     /// And the next parcel, if the budget has nothing to spare. A reply does not wait for this, since its question has.
     next_trickle_at: Mono,
+    /// And the next note.
+    next_note_at: Mono,
     /// Questions that have come down, each with when, whom it is for, and its id. Any other reply waits as a parcel does.
     asked: VecDeque<(Mono, DepotId, u64)>,
     lookups: Vec<Lookup>,
@@ -150,15 +154,20 @@ impl Hub {
         let (clock, has_spare) = (self.clock, self.has_spare_budget());
         while self.relay.waiting.pop_front_if(|it| clock - it.0 > RELAY_TIMEOUT).is_some() {}
         let may_send = clock >= self.relay.next_at && self.uplink.is_free();
-        let for_parcels = match has_spare {
+        let room_from = |next_at: Mono| match has_spare {
             true => Parcel::MOST_BYTES,
-            false if clock >= self.relay.next_trickle_at => Parcel::SMALL_BYTES,
+            false if clock >= next_at => Parcel::SMALL_BYTES,
             false => 0,
         };
+        let (for_parcels, for_notes) = (room_from(self.relay.next_trickle_at), room_from(self.relay.next_note_at));
         let (mut messages, mut size) = (Vec::new(), 0);
         for (at, from, message) in std::mem::take(&mut self.relay.waiting) {
             let is_owed = message.is_reply() && self.relay.asked.iter().any(|it| (it.1, it.2) == (from, message.id));
-            let room = if is_owed { Parcel::MOST_BYTES } else { for_parcels };
+            let room = match is_owed {
+                true => Parcel::MOST_BYTES,
+                false if message.is_note() => for_notes,
+                false => for_parcels,
+            };
             if may_send && messages.len() < Relayed::MOST_AT_ONCE && size + message.size().max(1) <= room {
                 size += message.size();
                 self.relay.asked.retain(|it| !is_owed || (it.1, it.2) != (from, message.id));
@@ -170,11 +179,16 @@ impl Hub {
             }
         }
         if !messages.is_empty() {
+            let notes = messages.iter().filter(|it| it.1.is_note()).count();
+            let has_others = notes < messages.len();
             let cost = self.uplink.send(&HubToRoot::Relayed(messages), &mut self.out);
             let paid_at = |per_minute: u64| clock + Duration::from_millis((cost * 60_000 / per_minute.max(1)) as i64);
             self.relay.next_at = paid_at(SHARES * self.share).max(clock + WIRED_LOSS / 4);
-            if for_parcels == Parcel::SMALL_BYTES {
+            if has_others && for_parcels == Parcel::SMALL_BYTES {
                 self.relay.next_trickle_at = paid_at(self.share / TRICKLE);
+            }
+            if notes > 0 && !has_spare {
+                self.relay.next_note_at = paid_at(self.share / NOTES_PART);
             }
         }
         if self.relay.waiting.is_empty() && self.relay.lookups.is_empty() {
