@@ -16,7 +16,10 @@ duplicate. The depot decides that in the same call that logs, so no other batch 
 
 ## What it costs
 
-A reading with its own time, no key and no frame count has no stamp: the same bytes on the link, and one sync. These are bytes for each stamp, from the records' coder, with one reading in a message:
+A reading with its own time, no key and no frame count has no stamp: the same bytes on the link, and one sync. A million such readings, posted as JSON in batches of 4,000, took a depot 2.9 and 3.1 s of user time,
+against 2.8 and 3.1 s just before. Both were test builds, side by side on a busy machine.
+
+These are bytes for each stamp, from the records' coder, with one reading in a message:
 
 | Id | Bytes |
 |---|---|
