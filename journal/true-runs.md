@@ -51,4 +51,7 @@ Imports are marked in the same way. A mark is an event of its own, so other even
 ## What the tests found
 
 - The property test, with equality after every batch, found one bug in the new code: a run that a relabel had cut was confirmed again from its new start, and listed twice. It is now told as `Found`, which the roots cut.
+- A real trace of 10,270 readings from a vaccine fridge gave SQLite's runs under four rules, with and without a `period`, by day and by hundreds, in four orders behind a live reading: 64 cases of 64.
+- That trace, shuffled, made a backlog of over 200 kB, which takes a quarter of an hour at a small fleet's limit. Most readings only filled in a run. A stretch is now restated only if its runs differ from those of its older readings.
+- Telling again only of the starts in a step was not enough. A spell that turns beside a gap also moves the explanations of earlier starts, so those ranges wait, and are told again too.
 - Passing readings on newest first lists no false run even for a moment.

@@ -7,6 +7,7 @@ If the image read 3 first, a second one was listed. A restore from before the re
 
 **Cause,** by the code. In the rebased log the readings continue the old number's run, so there is no new `Confirmed`. `take_event` finds no open run for their extremes, and drops them.
 
-**Not fixed,** and no fix was tried, for lack of time. A fix must list a new run though the depot sees only one, and must do the same after a restore.
+**Fixed in 0.6.0.** Before a step that has readings under a number whose retirement it has reported, a depot forgets that number's confirmed run. The readings then begin another, which needs its own `for`.
+Ending the run at the log time of the retirement would have needed that time in every track and every search.
 
-**Test.** `known_issue_an_old_images_warm_readings_are_in_no_excursion_if_a_relabel_has_cut_a_run`, which is expected to fail.
+**Test.** `an_old_images_warm_readings_are_in_an_excursion_though_a_relabel_has_cut_a_run`.

@@ -229,7 +229,10 @@ impl<L: Log> Depot<L> {
         may_leave_rest: bool,
     ) -> Result<Receipt, IntakeError> {
         let too_wide = if may_leave_rest { TooWide::Left } else { TooWide::Rejected };
-        self.take(now, Sending { origin, items: &mut Vec::from_iter(batch), sent: &[], key: None, too_wide })
+        self.take(
+            now,
+            Sending { origin, items: &mut Vec::from_iter(batch), sent: &[], key: None, too_wide, is_history: false },
+        )
     }
 
     /// Logs what is new among readings that this depot has acknowledged before. They are rejected only if they conflict. If `logged_at` is
@@ -362,7 +365,12 @@ impl<L: Log> Depot<L> {
             // Rivals are told apart, and put in order, by their log times.
             let first = self.log.last_time().unwrap_or(0) + Time::from(draft.has_rival);
             let logged_at = at.unwrap_or(clock.max(self.sealed + 1).max(first));
-            let stamps = Vec::from_iter(Stamp::joined(draft.stamps).into_iter().map(Record::Stamp));
+            let stamps = Vec::from_iter(
+                Stamp::joined(draft.stamps)
+                    .into_iter()
+                    .map(Record::Stamp)
+                    .chain(draft.is_history.then_some(Record::History)),
+            );
             let has_stamps = !stamps.is_empty();
             let batch = Batch { logged_at, boot: self.boot, readings: draft.readings, others: draft.others };
             if has_stamps {
@@ -375,6 +383,8 @@ impl<L: Log> Depot<L> {
                     // Those stamps must not hold for another message's readings.
                     self.sealed = if has_stamps && at.is_none() { logged_at } else { self.sealed };
                 })?;
+                // The next request is no history.
+                self.sealed = if draft.is_history { logged_at } else { self.sealed };
                 (self.has_no_room, receipt.logged_at) = (false, Some(logged_at));
                 self.note_late(now, draft.late);
             }

@@ -48,6 +48,7 @@ pub(super) struct Draft {
     pub pending: usize,
     /// Another value is pending already for the time of one of those.
     pub has_rival: bool,
+    pub is_history: bool,
     /// Each of one reading, which may be a duplicate.
     pub stamps: Vec<Stamp>,
     /// The last gap that some of those wait for.

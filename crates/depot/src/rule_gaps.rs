@@ -4,11 +4,14 @@
 //! fetched, or given up.** It is given up once nobody in reach has it, or once it has held a page up for too long. A run then keeps the
 //! bounds that were listed, and a start that no spell is known to explain pages. That start is explained again when the log has come.
 
+use std::io;
+
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::HOLE_AFTER;
-use tiertrack_query::{ExcursionEvent, Gap, Layout, Log, Step, Time};
+use tiertrack_query::{ExcursionEvent, Gap, Layout, Log, Step, Time, explain};
 
 use super::Depot;
+use super::numbering::Numbering;
 
 /// It outlasts a fetch that finds nothing.
 const WAIT_FOR_A_RUN: Duration = HOLE_AFTER.plus(Duration::from_secs(3));
@@ -30,7 +33,7 @@ pub(super) struct Patience {
     for_runs: Vec<Gap>,
     for_spells: Vec<Gap>,
     /// For the step to explain again.
-    pub starts: Vec<ExcursionEvent>,
+    pub unexplained: Vec<ExcursionEvent>,
 }
 
 impl Patience {
@@ -38,17 +41,31 @@ impl Patience {
         !self.for_runs.is_empty()
     }
 
-    pub fn awaits(&self, layout: &Layout, step: &Step) -> Option<Gap> {
+    /// For the step over `after < logged_at <= to`.
+    pub fn awaits(
+        &self,
+        log: &dyn Log,
+        numbering: &Numbering,
+        (after, to): (Time, Time),
+        step: &Step,
+    ) -> io::Result<Option<Gap>> {
+        let layout = &*numbering.layout;
+        // A spell that turns in this step may have begun in a gap that is recent.
+        let is_recent = |gap: &Gap| layout.site.unless.iter().any(|it| gap.newest >= after - 2 * it.reach());
+        let turns = match self.for_spells.iter().any(is_recent) {
+            true => explain(log, (layout, &numbering.relabels), (after, to), &[])?,
+            false => Vec::new(),
+        };
         let for_run = self.for_runs.iter().rfind(|gap| step.gaps.contains(&gap.to));
-        let hides_a_spell = |gap: &&Gap| step.excursions.iter().any(|event| may_explain(layout, **gap, event));
-        for_run.or_else(|| self.for_spells.iter().rfind(hides_a_spell)).copied()
+        let hides_a_spell = |gap: &&Gap| step.excursions.iter().chain(&turns).any(|it| may_explain(layout, **gap, it));
+        Ok(for_run.or_else(|| self.for_spells.iter().rfind(hides_a_spell)).copied())
     }
 }
 
-/// Whether a gap may hold part of a spell that explains the start of an event's run.
+/// Whether a gap may hold part of a spell that explains a start which an event tells of.
 fn may_explain(layout: &Layout, gap: Gap, event: &ExcursionEvent) -> bool {
     let mut groups = layout.site.unless.iter().filter(|it| it.rule == event.rule);
-    event.stage.run().is_some_and(|(start, _)| groups.any(|it| gap.newest >= start - it.reach()))
+    event.stage.starts().is_some_and(|(start, _)| groups.any(|it| gap.newest >= start - it.reach()))
 }
 
 impl<L: Log> Depot<L> {
@@ -64,14 +81,17 @@ impl<L: Log> Depot<L> {
             let may_come = |gap: &Gap| !self.holes.has_had(gap.end) && met_at.is_none_or(|at| mono < at + wait);
             gaps.iter().copied().filter(may_come).collect()
         };
-        let starts = if *known == gaps { Vec::new() } else { starts.clone() };
-        Patience { for_runs: within(WAIT_FOR_A_RUN), for_spells: within(WAIT_FOR_A_SPELL), starts }
+        let unexplained = if *known == gaps { Vec::new() } else { starts.clone() };
+        Patience { for_runs: within(WAIT_FOR_A_RUN), for_spells: within(WAIT_FOR_A_SPELL), unexplained }
     }
 
     pub(super) fn await_gap(&mut self, mono: Mono, gap: Gap) {
         self.rule_gaps.met_at.get_or_insert(mono);
         self.fetch_gap(gap);
-        self.session.iter_mut().for_each(|session| session.postpone(mono));
+        if let Some(session) = &mut self.session {
+            session.postpone(mono);
+            session.is_held_up = true;
+        }
     }
 
     /// Call with the events of each report. Their sensors are numbered as at the roots.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tiertrack_query::{
     Allowance, Evaluator, ExcursionEvent, Facts, Gap, Log, LookBack, MeasureNo, Millis, OpenCache, Preview, Stage,
-    Step, Time, Version, as_repeatable, explain, marked, restated_afresh,
+    Step, Time, Version, as_repeatable, explain, explain_again, marked, restated_afresh,
 };
 
 use super::archive::Archiver;
@@ -304,7 +304,7 @@ impl Session {
         (old, facts): (Cursor, &Facts),
         look_back: Option<&LookBack>,
         own: Vec<ExcursionEvent>,
-        mut starts: Vec<ExcursionEvent>,
+        unexplained: &[ExcursionEvent],
     ) -> io::Result<Vec<ExcursionEvent>> {
         let recall = |events, are_previews| match &self.former_ids {
             Some(ids) => ids.recall(&self.numbering, (self.restore_id, self.evaluator.time()), events, are_previews),
@@ -359,9 +359,9 @@ impl Session {
         let at_root =
             |event: ExcursionEvent| Some(ExcursionEvent { sensor: self.numbering.at_root(event.sensor)?, ..event });
         found.append(&mut own);
-        starts.extend(&found);
         let mut explained =
-            explain(log, (layout, &self.numbering.relabels), (old.time, self.evaluator.time()), &starts)?;
+            explain(log, (layout, &self.numbering.relabels), (old.time, self.evaluator.time()), &found)?;
+        explained.extend(explain_again(log, (layout, &self.numbering.relabels), self.evaluator.time(), unexplained)?);
         explained.retain(|event| !is_past_end(event));
         Ok(marked([found, explained].concat(), Stage::Belated, has_ended).into_iter().filter_map(at_root).collect())
     }
@@ -387,6 +387,7 @@ impl Session {
             entries = self.evaluator.backfill(log, old.version)?;
         }
         let most = if self.has_reported || old.time >= to - LONG_BACKLOG { STEP_ENTRIES } else { FIRST_STEP_ENTRIES };
+        self.evaluator.forget_cut_runs(log, old.fleet);
         let unmoved = patience.may_wait().then(|| (self.evaluator.clone(), self.staged_through));
         let mut step = self.evaluator.advance(log, to.min(limit), most, STEP_READINGS)?;
         // Only a long backlog may keep a depot stale, so the step that would leave a short one takes that too. But not after
@@ -412,7 +413,9 @@ impl Session {
             self.extend(&mut step, log, newest.min(to).min(limit), LAST_STEP_ENTRIES)?;
             was_ahead = true;
         }
-        if let Some((gap, unmoved)) = patience.awaits(&layout, &step).zip(unmoved) {
+        if let Some((gap, unmoved)) =
+            patience.awaits(log, &self.numbering, (old.time, self.evaluator.time()), &step)?.zip(unmoved)
+        {
             (self.evaluator, self.staged_through) = unmoved;
             return Ok(Err(gap));
         }
@@ -451,7 +454,7 @@ impl Session {
 
         let last = self.evaluator.last_extremes(old.fleet, fleet);
         let own = [events, step.excursions, last].concat();
-        let excursions = self.events(log, (old, facts), look_back, own, patience.starts)?;
+        let excursions = self.events(log, (old, facts), look_back, own, &patience.unexplained)?;
         let layout = &self.numbering.layout;
 
         let beat = self.tuning.beat;

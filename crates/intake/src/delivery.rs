@@ -99,6 +99,7 @@ pub struct Delivery {
     pub batch: Batch,
     pub origin: Origin,
     pub too_wide: TooWide,
+    pub is_history: bool,
     pub(crate) messages: Vec<Message>,
     /// The reason and the start of each that could not be split into items.
     pub(crate) malformed: Vec<(String, String)>,
@@ -149,7 +150,7 @@ impl Delivery {
         let (items, passed_over) = (0..batch.iter().len(), batch.passed_over);
         let messages = vec![Message { source, ids, items, passed_over, is_retained: false }];
         let (origin, too_wide) = (Origin::Gateway, TooWide::Rejected);
-        Delivery { batch, origin, too_wide, messages, malformed: Vec::new(), read_with }
+        Delivery { batch, origin, too_wide, is_history: false, messages, malformed: Vec::new(), read_with }
     }
 
     /// Whether it would count once if it came twice.

@@ -172,7 +172,10 @@ fn log_all_but<L: Log>(
         sent = left.iter().filter_map(|&index| sent.get(index).copied()).collect();
     }
     let (origin, key, too_wide) = (delivery.origin, delivery.key(), delivery.too_wide);
-    let mut receipt = depot.take(now, Sending { origin, items: &mut items, sent: &sent, key, too_wide })?;
+    let mut receipt = depot.take(
+        now,
+        Sending { origin, items: &mut items, sent: &sent, key, too_wide, is_history: delivery.is_history },
+    )?;
     let undated = items.iter().zip(&sent).filter(|it| it.1.dating == parse::Dating::OnArrival);
     let last: Option<Time> = undated.filter_map(|it| it.0.as_ref().ok().map(|reading| reading.time)).max();
     if let Some(indexes) = indexes {

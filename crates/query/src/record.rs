@@ -90,7 +90,7 @@ pub enum Record {
     Proof(Box<Proof>),
     /// What release 0.5.0 logged in place of a keyed request's stamps.
     Request(Box<crate::KeyedRequest>),
-    /// The readings of its batch were posted as history. No value depends on it, or on the next two.
+    /// The readings that follow it at its log time were posted as history. No value depends on it, or on the next two.
     History,
     /// The readings of its batch were acknowledged earlier, here or at another depot.
     HeldUp,

@@ -26,6 +26,8 @@ const MOST_DOUBLINGS: u32 = 4;
 pub(super) struct Comparing {
     /// The boot, the roots and the layout that the list was last followed under.
     basis: Option<(u64, u64, Arc<Layout>)>,
+    /// How much log time the log's gaps spanned then.
+    lacked: Time,
     doubts_all: bool,
     /// The log time at which it last did.
     doubted_at: Time,
@@ -75,6 +77,12 @@ impl Comparing {
         let old = self.basis.replace((boot, roots, layout.clone()));
         if !old.is_some_and(|old| (old.0, old.1) == (boot, roots) && is_alike(&old.2)) {
             self.doubt_all(time);
+        }
+        // The roots are told again of what was explained without that.
+        let lacked = depot.log.gaps().iter().map(|gap| gap.to - gap.after).sum();
+        if std::mem::replace(&mut self.lacked, lacked) > lacked && !layout.site.unless.is_empty() {
+            self.doubt_all(time);
+            self.awaited = time;
         }
     }
 

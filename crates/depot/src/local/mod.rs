@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Now;
 use tiertrack_protocol::notes::{Acknowledgement, DepotNote, GivenNote};
 use tiertrack_protocol::time::Duration;
-use tiertrack_query::{Floor, Follower, Log, Millis, News, RuleId, Stage, Time, Tip, is_gone};
+use tiertrack_query::{Floor, Follower, Log, Millis, News, RuleId, SensorNo, Stage, Time, Tip, is_gone};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::comparing::Comparing;
@@ -224,6 +224,13 @@ impl LocalExcursions {
             };
             if is_news {
                 self.comparing.note_event(depot.numbering.relabels.stay(&event.sensor)[0], event);
+            }
+        }
+        // Readings under a retired number may begin a run that the log does not tell from the one before.
+        for (no, _) in (0..=SensorNo::MAX).zip(&*layout.sensors).filter(|it| read > 0 && it.1.retired.is_some()) {
+            let last = tip.last_of(no).map(|it| it.logged_at).filter(|&at| Some(at) > progress.place.map(|it| it.0));
+            if let Some(at) = last.filter(|&at| depot.retired_at(no).is_some_and(|retired_at| retired_at < at)) {
+                self.comparing.await_event(depot.numbering.relabels.stay(&no)[0], at);
             }
         }
         if !has_more {

@@ -69,6 +69,8 @@ pub struct Sending<'a, 'b> {
     /// That of the request, if it has an `Idempotency-Key`.
     pub key: Option<MessageId>,
     pub too_wide: TooWide,
+    /// They come from a file of old readings. See [`Record::History`](tiertrack_query::Record::History).
+    pub is_history: bool,
 }
 
 /// What becomes of the part of a batch that would make it span too many windows.
@@ -84,7 +86,7 @@ pub enum TooWide {
 impl<L: Log> Depot<L> {
     /// Dates what needs it, and logs what is new, durably. Each part is atomic.
     pub fn take(&mut self, now: Now, sending: Sending) -> Result<Receipt, IntakeError> {
-        let Sending { origin, items, sent, key, too_wide } = sending;
+        let Sending { origin, items, sent, key, too_wide, is_history } = sending;
         self.follow_cuts(now);
         self.check_ready()?;
         let (mut stamps, mut new_key) = (Vec::new(), None);
@@ -107,6 +109,7 @@ impl<L: Log> Depot<L> {
             {
                 draft.stamps.extend(new_key.map(|id| Stamp { id, time: self.clock.at(now), ..Stamp::default() }));
             }
+            draft.is_history = is_history && draft.has_counted_any();
             whole.add(from, self.log_draft(now, None, draft, part)?);
             if whole.rest_from.is_none() || too_wide != TooWide::LoggedInParts {
                 break;

@@ -177,7 +177,7 @@ impl Listener {
         let earliest = stated.chain(messages.iter().filter_map(|it| Some(it.passed_over.times?.0))).min();
         let has_old_readings = earliest.is_some_and(|time| Some(&time) <= vocabulary.moved_at.values().max());
         let (origin, too_wide, read_with) = (Origin::Broker, TooWide::LoggedInParts, Some(vocabulary.numbers));
-        let delivery = Delivery { batch, origin, too_wide, messages, malformed, read_with }.into();
+        let delivery = Delivery { batch, origin, too_wide, is_history: false, messages, malformed, read_with }.into();
         Group { delivery, sources, troubles, twins, has_old_readings }
     }
 

@@ -33,7 +33,7 @@ pub use self::preview::Preview;
 pub use self::restatement::{Candidate, News, Placed, Proof, Restatement, Standing};
 pub use self::retelling::{as_repeatable, restated_afresh};
 pub(super) use self::search::RunSearch;
-pub use self::spells::{explain, explained_with, lag_of, lasted_to};
+pub use self::spells::{explain, explain_again, explained_with, lag_of, lasted_to};
 use self::tracks::Tracks;
 pub use self::trial::{FoundRun, RuleTrial, RunFinder, SilentRun};
 use super::chains::STRETCH;
@@ -112,6 +112,14 @@ impl Stage {
             Stage::Confirmed(start) => Some((start, RunEnd::Open)),
             Stage::Found { start, end } | Stage::Run { start, end, .. } => Some((start, end)),
             _ => None,
+        }
+    }
+
+    /// The first and the last of the starts that it bears on the explanation of.
+    pub fn starts(self) -> Option<(Time, Time)> {
+        match self {
+            Stage::Explained { from, to, .. } | Stage::ExplainedAtMost { from, to, .. } => Some((from, to)),
+            _ => self.run().map(|(start, _)| (start, start)),
         }
     }
 
@@ -213,6 +221,8 @@ pub struct Events {
     continuing: BTreeMap<(RuleId, SensorNo), usize>,
     /// The sensors and log times of readings that were posted as history.
     history: BTreeSet<(SensorNo, Time)>,
+    /// The log time of the last [`Record::History`].
+    history_at: Option<Time>,
 }
 
 /// Adds an event of this `mark` for each rule, sensor and log time at which an event `has_it`.
@@ -256,7 +266,8 @@ impl Events {
     }
 
     pub(super) fn note_history(&mut self, logged_at: Time, batch: &[Replayed], records: &[Record]) {
-        if records.contains(&Record::History) {
+        self.history_at = records.contains(&Record::History).then_some(logged_at).or(self.history_at);
+        if self.history_at == Some(logged_at) {
             let late = records
                 .iter()
                 .filter_map(|it| if let Record::Late { reading, .. } = it { Some(reading) } else { None });
@@ -378,6 +389,13 @@ impl ExcursionFinder {
             }
         }
         events.list
+    }
+
+    /// Forgets the confirmed run of each track that `is_among` some, by its last number and that of its last reading.
+    pub(super) fn forget_runs(&mut self, is_among: impl Fn(SensorNo, SensorNo) -> bool) {
+        let is_due =
+            |it: &Track| it.run.as_ref().is_some_and(|run| run.is_confirmed) && is_among(it.sensor, it.number());
+        self.tracks.change_where(is_due, |track| track.run = None);
     }
 
     /// Call before the readings of each batch, with the log time just before it.

@@ -29,7 +29,7 @@ use self::chains::last_late;
 pub use self::excursions::{
     CHECKPOINT, Candidate, Events, ExcursionEvent, ExcursionFinder, Extent, Extremes, Follower, FoundRun, News, Placed,
     Preview, Proof as RunProof, Restatement, RuleTrial, RunEnd, RunFinder, SilentRun, Stage, Standing, Withdrawal,
-    as_repeatable, explain, explained_with, has_mark, lag_of, lasted_to, marked, restated_afresh,
+    as_repeatable, explain, explain_again, explained_with, has_mark, lag_of, lasted_to, marked, restated_afresh,
 };
 pub use self::fill::{FillPass, Portion};
 use self::latest::{Latest, admitted};
@@ -184,6 +184,15 @@ impl Evaluator {
         let sensors = &self.plan.layout.sensors;
         let open = self.finder.repeat_open(|_, sensor, _| sensors[usize::from(sensor)].is_retired_by(fleet));
         open.into_iter().map(|event| ExcursionEvent { stage: crate::Stage::Continuing, ..event }).collect()
+    }
+
+    /// Call before each step that is reported, with the fleet of the last. The roots have cut the runs of the numbers which that retired.
+    /// An old image's readings may yet be logged under one, and they then begin another run.
+    pub fn forget_cut_runs(&mut self, log: &dyn Log, fleet: Version) {
+        let (layout, time) = (&self.plan.layout, self.time);
+        self.finder.forget_runs(|last, number| {
+            layout.is_over(last, fleet, time) && log.tip().last_of(number).is_some_and(|it| it.logged_at > time)
+        });
     }
 
     /// Whether some run may have begun before a gap of the log, and so be listed already under an earlier start.

@@ -267,7 +267,11 @@ fn a_run_that_a_late_reading_shows_begins_with_the_oldest_reading_that_a_gap_lea
     log.append(19_500, 1, &[Reading { value: -1, ..at(19_500) }]).unwrap();
     log.trim(2000).unwrap();
     let mut evaluator = Evaluator::at(&log, layout.into(), Floor::NONE, 19_500).unwrap();
-    let others = vec![Record::Late { reading: at(13_000), before: Some(at(12_000)), after: at(19_000) }];
+    let others = vec![Record::Late {
+        reading: Reading { value: 2000, ..at(13_000) },
+        before: Some(at(12_000)),
+        after: at(19_000),
+    }];
     log.append_batch(Batch { logged_at: 20_000, boot: 1, readings: Vec::new(), others }).unwrap();
     let events = evaluator.advance(&log, 20_000, usize::MAX, u64::MAX).unwrap().excursions;
     assert_eq!(

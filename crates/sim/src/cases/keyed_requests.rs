@@ -17,7 +17,14 @@ fn send_with_a_key(world: &mut World) -> bool {
     for _ in 0..60_000 {
         let (site, sent) = (&mut world.sites[1], &[Sent { id, place: 0, dating: Dating::OnArrival }]);
         let items = &mut [Ok(Incoming { sensor: "s1-0", time: 0, value: 0 })];
-        let sending = Sending { origin: Origin::Gateway, items, sent, key: Some(id), too_wide: TooWide::Rejected };
+        let sending = Sending {
+            origin: Origin::Gateway,
+            items,
+            sent,
+            key: Some(id),
+            too_wide: TooWide::Rejected,
+            is_history: false,
+        };
         if let Ok(receipt) = site.process.as_mut().unwrap().take(site.clock.now(world.now), sending) {
             return receipt.accepted == 1;
         }

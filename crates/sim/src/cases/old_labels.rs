@@ -710,8 +710,7 @@ fn with_an_image_and_a_run() -> World {
 }
 
 #[test]
-#[should_panic(expected = "warm readings are in no excursion")]
-fn known_issue_an_old_images_warm_readings_are_in_no_excursion_if_a_relabel_has_cut_a_run() {
+fn an_old_images_warm_readings_are_in_an_excursion_though_a_relabel_has_cut_a_run() {
     let mut world = with_an_image_and_a_run();
     play(&mut world, &[(RELABEL, 20_000)]);
     let (counted, put_back) = (world.sites[1].log().tip().readings(), EPOCH + world.now);

@@ -43,6 +43,8 @@ pub struct Runs<'a> {
     pub is_over: bool,
     /// What was logged up to then may have been out of the depot's reach.
     pub gone_to: Option<Time>,
+    /// An old image's readings were logged under a number whose retirement had been shown, and had cut its run. They begin another.
+    pub was_resumed: bool,
 }
 
 /// No excursion has gone, and each has the reading of its id, or is withdrawn to that.
@@ -131,10 +133,10 @@ impl Runs<'_> {
             let (first, last) = (readings[run.start].time, readings[run.end - 1].time);
             let own = listed.iter().filter(|(id, it)| it.withdrawn.is_none() && (first..=last).contains(&id.1));
             ensure!(
-                own.count() <= 1 || self.has_a_gap(),
+                own.count() <= 1 || self.may_be_in_parts(),
                 "a true run is listed twice: from {first} to {last}, among {listed:?}"
             );
-            let is_listed = listed.values().chain(twins).any(|it| match is_overtaken || self.has_a_gap() {
+            let is_listed = listed.values().chain(twins).any(|it| match is_overtaken || self.may_be_in_parts() {
                 true => {
                     it.start <= last
                         && (first <= it.start || first < it.limit())
@@ -178,6 +180,10 @@ impl Runs<'_> {
         Ok(())
     }
 
+    fn may_be_in_parts(&self) -> bool {
+        self.was_resumed || self.has_a_gap()
+    }
+
     fn has_a_gap(&self) -> bool {
         self.facts.iter().any(|it| Some(it.1.logged.logged_at) <= self.gone_to)
     }
@@ -218,7 +224,7 @@ impl Runs<'_> {
             Some(_) if !self.has_a_gap() => (values().min(), values().max()) == (Some(min), Some(max)),
             _ => [min, max].iter().all(|value| values().any(|it| it == *value)),
         };
-        if !(self.has_bounds_of(shown, &run) || self.has_a_gap() && is_within) {
+        if !(self.has_bounds_of(shown, &run) || self.may_be_in_parts() && is_within) {
             Err("an excursion begins or ends wrongly")
         } else if is_own_rule && lasts_to - own[0].time < self.rule.held_for && !shown.has_only_bounds {
             Err("an excursion is too short")
@@ -309,6 +315,7 @@ mod tests {
             ended_at: None,
             is_over,
             gone_to: None,
+            was_resumed: false,
         };
         let verdict = runs.check(&listed, &Listing::new(), &[], (Heirs::default(), &runs));
         verdict.err().map(|error| error.to_string().split(':').next().unwrap().to_owned())

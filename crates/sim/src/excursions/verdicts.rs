@@ -137,8 +137,12 @@ impl Ruling {
                     let facts = all.iter().copied().filter(|it| is_under_it(it.1)).collect();
                     let since = if is_promised { self.since.max(over_at[&stay.first_number]) } else { Some(Time::MAX) };
                     let ended_at = trail.end.map(|end| end.surely_at());
+                    let was_resumed = all.iter().any(|(_, Fact { logged, .. })| {
+                        let retired_in = entry.sensors[usize::from(logged.reading.sensor)].retired_in;
+                        retired_in.is_some_and(|version| version <= truth.version_at(logged.logged_at - 1))
+                    });
                     let (rule, sensors, gone_to) = (&self.rule, &entry.sensors[..], truth.events.unreadable_to);
-                    let runs = Runs { rule, sensors, facts, since, ended_at, is_over, gone_to };
+                    let runs = Runs { rule, sensors, facts, since, ended_at, is_over, gone_to, was_resumed };
                     let twins = twins.range((stay.first_number, 0)..=(stay.first_number, Time::MAX));
                     let twins = Vec::from_iter(twins.flat_map(|it| it.1).copied());
                     runs.check(&own, before, &twins, (heirs, &Runs { facts: all, ..runs }))?;

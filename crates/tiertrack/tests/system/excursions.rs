@@ -292,6 +292,38 @@ fn each_excursion_pages_once_even_if_it_was_over_before_the_uplink_came_back_wit
 }
 
 #[test]
+fn each_true_run_of_a_backlog_pages_and_a_false_one_is_withdrawn_with_alertmanager() {
+    let (folder, mut ports) = (tempfile::tempdir().unwrap(), Ports::default());
+    let port = ports.take(1).unwrap();
+    let url = format!("http://127.0.0.1:{port}");
+    let (_alertmanager, api) = (start_alertmanager(folder.path(), port), Client::new(&url, "none"));
+    let network = Network::start_with(fleet_with_rule, &["--no-sensors", "--alertmanager", &url]);
+    let (root, start) = (network.api("r1"), now() - 100_000);
+    let firing = |name: &str, excursion: &Value| {
+        let alerts = api.get(&format!("/api/v2/alerts?filter=alertname={name}")).unwrap_or_default();
+        alerts.as_array().into_iter().flatten().any(|it| it["labels"]["excursion"] == excursion["id"])
+    };
+    // Each backlog pauses at a warm reading. Only the first has been warm for long enough.
+    for (sensor, warm, live) in [("t1", 8, 4.0), ("t2", 2, 9.0)] {
+        log_series(&network, sensor, start + 90_000, &[live]);
+        log_series(&network, sensor, start, &vec![9.0; warm]);
+    }
+    let [first, doubtful] = ["sensor=t1", "sensor=t2"].map(|filter| await_list(&root, filter, 1).remove(0));
+    until("both are firing", || [&first, &doubtful].iter().all(|it| firing("TiertrackExcursion", it)));
+    root.post("/api/v1/excursions/acknowledge", &json!({"ids": [first["id"]], "note": "only 9"})).unwrap();
+
+    log_series(&network, "t1", start + 8000, &[[4.0; 20], [25.0; 20], [4.0; 20]].concat());
+    log_series(&network, "t2", start + 2000, &[4.0; 60]);
+    let (all, withdrawn) = (await_list(&root, "sensor=t1", 2), await_list(&root, "withdrawn=true", 1));
+    let shown = Vec::from_iter(all.iter().map(|it| json!([it["start"], it["end"], it["max"]])));
+    assert_eq!(shown, [json!([start + 28_000, start + 48_000, 25.0]), json!([start, start + 8000, 9.0])]);
+    assert_eq!((&all[1]["id"], &withdrawn[0]["id"]), (&first["id"], &doubtful["id"]));
+    until("only the thaw pages", || firing("TiertrackExcursion", &all[0]) && !firing("TiertrackExcursion", &doubtful));
+    assert!(!firing("TiertrackAcknowledged", &all[0]));
+    assert_eq!(root.get("/api/v1/excursions/counts").unwrap()["ended_unacknowledged"], 1);
+}
+
+#[test]
 fn ten_thousand_units_that_fail_at_once_are_all_listed_and_can_be_acknowledged_with_chromium() {
     const EACH: usize = 2500;
     let fleet = |folder: &Path| {

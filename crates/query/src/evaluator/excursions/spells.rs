@@ -151,6 +151,26 @@ fn turns((log, tip): (&dyn Log, &Tip), groups: &[Group], (after, to): (Time, Tim
     Ok(turns)
 }
 
+/// Tells again of the starts that these events told of, once the log that they lacked has come.
+pub fn explain_again(
+    log: &dyn Log,
+    (layout, relabels): (&Layout, &Relabels),
+    at: Time,
+    events: &[ExcursionEvent],
+) -> io::Result<Vec<ExcursionEvent>> {
+    let mut news = Vec::new();
+    for unless in &layout.site.unless {
+        let own = events.iter().filter(|it| it.rule == unless.rule && unless.sensors.contains(&it.sensor));
+        for (sensor, range) in BTreeSet::from_iter(own.filter_map(|it| Some((it.sensor, it.stage.starts()?)))) {
+            let cover = Group { log, layout, relabels, unless }.covers(range, at)?.sure;
+            let stages = cover.changes_from(&Cover(Vec::new()), range).into_iter();
+            let stages = stages.map(|(from, to, until)| Stage::Explained { from, to, until });
+            news.extend(stages.map(|stage| ExcursionEvent { rule: unless.rule, sensor, at, stage, extremes: None }));
+        }
+    }
+    Ok(news)
+}
+
 /// Joins ranges that are in order, wherever they are no further `apart` than that.
 fn joined(ranges: impl Iterator<Item = (Time, Time)>, apart: Millis) -> Vec<(Time, Time)> {
     let mut all = Vec::<(Time, Time)>::new();

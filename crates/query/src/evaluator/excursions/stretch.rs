@@ -71,7 +71,7 @@ impl<'a> Reader<'a> {
         Reader { track, monitor, series, changed }
     }
 
-    /// Restates each stretch that has changed, and that has or had an excursion.
+    /// Restates each stretch whose excursions have changed.
     pub fn changes(&self) -> io::Result<Vec<ExcursionEvent>> {
         let (mut events, mut read_to) = (Vec::new(), Time::MIN);
         for &(reading, previous) in self.changed.readings.values() {
@@ -86,9 +86,7 @@ impl<'a> Reader<'a> {
             }
             read_to = stretch.last().reading.time;
             let runs = self.runs(&stretch);
-            if runs.iter().any(|it| !matches!(it.stage, Stage::Run { proof: Proof::IfLonger, .. }))
-                || self.may_have_had_one(&stretch)
-            {
+            if is_split && stretch.edges.contains(&Edge::Unread) || self.is_news(&stretch, &runs) {
                 events.push(self.heading(stretch.range(), is_split));
                 events.extend(runs);
             }
@@ -236,16 +234,17 @@ impl<'a> Reader<'a> {
         self.monitor.has_period(self.track.sensor, -1, self.series.logged_by)
     }
 
-    /// With a period, a run of any length may have been listed.
-    fn may_have_had_one(&self, stretch: &Stretch) -> bool {
-        let least = if self.has_ever_had_a_period() { 0 } else { self.monitor.terms.held_for };
-        let mut start = None;
-        let mut old = stretch.points.iter().filter_map(|it| Some((it.reading.time, it.passed?)));
-        stretch.edges.contains(&Edge::Unread)
-            || old.any(|(time, passed)| {
-                start = passed.then(|| start.unwrap_or(time));
-                start.is_some_and(|start| time - start >= least)
-            })
+    /// Whether the list may have had other runs than these. Most readings of a shuffled backlog only fill one in.
+    fn is_news(&self, stretch: &Stretch, runs: &[ExcursionEvent]) -> bool {
+        let old = stretch.points.iter().filter_map(|it| Some(Point { passes: it.passed?, ..*it }));
+        let former = Stretch { points: old.collect(), ..*stretch };
+        let Some(last) = former.points.back() else { return !runs.is_empty() };
+        // A value may have stood, or have been judged by a period that its sensor no longer has.
+        let may_have_stood = stretch.is_last && last.passes && self.has_ever_had_a_period();
+        let has_had_another_period = self.monitor.period_changes.iter().any(|it| it.0 == self.track.sensor);
+        may_have_stood
+            || has_had_another_period && former.points.iter().any(|it| it.passes)
+            || self.runs(&former) != runs
     }
 
     fn event(&self, stage: Stage) -> ExcursionEvent {

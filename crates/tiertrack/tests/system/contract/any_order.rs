@@ -179,6 +179,25 @@ fn an_administrator_can_have_a_depot_recheck_days_of_a_sensors_past() {
 }
 
 #[test]
+fn history_from_before_its_sensor_was_in_the_fleet_is_imported_at_the_roots_and_at_its_depot() {
+    let (network, noon) = start();
+    for (minute, flag) in [(-3000_i64, "?history=true"), (-4000, "")] {
+        let reading = |(after, value): (i64, f64)| json!({"sensor": "t1", "time": noon + (minute + after) * MINUTE, "value": value});
+        let batch = [(0, 9.0), (40, 9.0), (50, 4.0)].map(reading);
+        let receipt = network.api("d1").post(&format!("/api/v1/readings{flag}"), &json!(batch)).unwrap();
+        covering(&network, receipt["through"].as_i64().unwrap());
+    }
+    for node in ["r1", "d1"] {
+        let imported = |filter: &str| {
+            let page = network.api(node).get(&format!("/api/v1/excursions?{filter}")).unwrap();
+            Value::from_iter(list(&page["excursions"]).iter().map(|it| it["imported"].clone()))
+        };
+        crate::common::until("only the first is imported", || imported("") == json!([true, false]));
+        assert_eq!(imported("acknowledged=false&explained=false"), json!([false]));
+    }
+}
+
+#[test]
 fn neighbours_and_runs_go_on_through_a_relabel_and_latest_waits_for_a_newer_reading() {
     let (network, noon) = start();
     log(&network, "d1", &[("t1", noon + 10 * MINUTE, 9.0), ("t1", noon + 40 * MINUTE, 9.0)]);

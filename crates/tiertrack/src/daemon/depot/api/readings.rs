@@ -80,6 +80,9 @@ pub struct Sending {
     /// They are from the dump of a log. Those of a sensor that has since been retired or moved are then kept as pending, and not rejected.
     #[serde(default)]
     rescued: bool,
+    /// They are old readings from a file. An excursion of theirs that ended before its sensor was in the fleet then pages nobody.
+    #[serde(default)]
+    history: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -109,7 +112,7 @@ pub async fn post(
     let origin = if sending.rescued { Origin::Rescued } else { Origin::Gateway };
     let parse = move |(body, key, _): Source| {
         let mut delivery = Delivery::of_readings(body, key)?;
-        delivery.origin = origin;
+        (delivery.origin, delivery.is_history) = (origin, sending.history);
         Ok(delivery)
     };
     log_with_receipt(&api, request, parse).await
