@@ -1,6 +1,6 @@
 # An upgrade from 0.3.0 opens an excursion that was cut
 
-It is [open](../../docs/known-issues/wrong/an-upgrade-from-0.3.0-opens-an-excursion-that-a-relabel-had-cut.md), and no fix has been tried.
+It was closed in 0.6.0, with [the joined excursions](upgrade-joins-excursions.md).
 
 **Found by** `same_afterwards`, with `SEED=1` and `SEED=5` and the program of 0.3.0.
 

@@ -44,7 +44,7 @@ impl Numbering {
         for (sensor, no) in layout.sensors.iter().zip(0..=SensorNo::MAX) {
             by_name.entry(sensor.name.clone()).or_default().push(no);
         }
-        let (table, fingerprint, relabels) = (table.clone(), of_root.fingerprint(), Relabels::of(&layout.sensors));
+        let (table, fingerprint, relabels) = (table.clone(), of_root.fingerprint(), layout.relabels());
         Ok(Numbering {
             layout,
             table,

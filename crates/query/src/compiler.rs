@@ -17,7 +17,7 @@ use crate::classes::{ClassNo, Classes};
 use crate::matcher::{Match, Matcher};
 use crate::rules::MonitorCompiler;
 use crate::{
-    Catalog, Cell, DepotId, Feed, Layout, Measure, Predicate, PredicateNo, Query, QueryId, Recipe, Relabels, SensorNo,
+    Catalog, Cell, DepotId, Feed, Layout, Measure, Predicate, PredicateNo, Query, QueryId, Recipe, SensorNo,
     SiteCompiler,
 };
 
@@ -124,7 +124,7 @@ impl<'a> Compiler<'a> {
         let (mut sources, members) = (self.queries.iter(), &mut self.members);
         let (catalog, entry) = (self.catalog, &*self.catalog.depots[depot as usize]);
         let (relabels, mut apart) =
-            (std::cell::LazyCell::new(|| Relabels::of(&entry.sensors)), IndexSet::<_, RandomState>::default());
+            (std::cell::LazyCell::new(|| catalog.relabels_at(depot)), IndexSet::<_, RandomState>::default());
         self.matcher.scan(entry, |classes, matches| {
             let Source { id, query, recipe, kind, parts_stays } =
                 sources.next().expect("the matcher has as many queries");

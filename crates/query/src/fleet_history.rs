@@ -31,10 +31,13 @@ pub struct FleetHistory {
     mappings_from: Version,
     /// As they stood when each sensor was last moved to each depot.
     claims: BTreeMap<DepotId, BTreeMap<String, Claim>>,
+    /// The last version that a release before 0.4.0 made. See [`crate::Relabels`].
+    pub stays_parted_to: Version,
 }
 
 /// One depot's part of that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct SiteHistory {
     /// When each version was applied that changed its sensors or its mappings, in order.
     pub applied: Vec<(Version, Time)>,
@@ -44,6 +47,7 @@ pub struct SiteHistory {
     pub mappings_from: Version,
     /// Of the sensors that have been moved here, by name.
     pub claims: Vec<(String, Claim)>,
+    pub stays_parted_to: Version,
 }
 
 impl FleetHistory {
@@ -104,6 +108,7 @@ impl Catalog {
             mappings,
             mappings_from: history.mappings_from,
             claims: history.claims.get(&id).cloned().into_iter().flatten().collect(),
+            stays_parted_to: history.stays_parted_to,
         }
     }
 }

@@ -2,21 +2,35 @@
 //!
 //! A relabel retires a number and adds another of the same name in one version. Nothing else does that at one depot, so the list of
 //! sensors shows it. The numbers that relabels join are one **stay**, within which readings are each other's neighbours.
+//!
+//! Before release 0.4.0 a relabel began a new stay. Those of that time still do, so that no excursion or window changes in an upgrade.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
 
-use crate::{Logged, Numbered, Sensor, SensorNo};
+use crate::{Catalog, DepotId, Layout, Logged, Numbered, Sensor, SensorNo, Version};
 
 /// By number, the stay of each sensor that has been relabelled.
 #[derive(Clone, Debug, Default)]
 pub struct Relabels(Arc<[Option<Arc<[SensorNo]>>]>);
 
+impl Layout {
+    pub fn relabels(&self) -> Relabels {
+        Relabels::after(self.history.stays_parted_to, &self.sensors)
+    }
+}
+
+impl Catalog {
+    pub fn relabels_at(&self, depot: DepotId) -> Relabels {
+        Relabels::after(self.history.stays_parted_to, &self.depots[depot as usize].sensors)
+    }
+}
+
 impl Relabels {
-    pub fn of(sensors: &[Sensor]) -> Relabels {
+    fn after(version: Version, sensors: &[Sensor]) -> Relabels {
         let numbered = || sensors.iter().zip(0..=SensorNo::MAX);
-        let ends = numbered().filter(|(it, _)| it.retired > Some(it.added));
+        let ends = numbered().filter(|(it, _)| it.retired > Some(it.added.max(version)));
         let ends: HashMap<_, _> = ends.map(|(it, no)| ((it.name.as_str(), it.retired), no)).collect();
         if ends.is_empty() {
             return Relabels::default();
@@ -61,7 +75,9 @@ mod tests {
     fn a_sensor_that_is_brought_back_begins_another_stay() {
         let spells = [("a", 0, Some(1)), ("b", 0, Some(1)), ("a", 1, Some(2)), ("a", 2, Some(3)), ("a", 4, None)];
         let sensors = spells.map(|(name, added, retired)| Sensor { name: name.into(), added, retired, profile: None });
-        let relabels = Relabels::of(&sensors);
+        let relabels = Relabels::after(0, &sensors);
         assert_eq!([&3, &1, &4].map(|no| relabels.stay(no)), [&[0, 2, 3][..], &[1], &[4]]);
+        let since_an_upgrade = Relabels::after(1, &sensors);
+        assert_eq!([&0, &3].map(|no| since_an_upgrade.stay(no)), [&[0][..], &[2, 3]]);
     }
 }

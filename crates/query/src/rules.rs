@@ -383,7 +383,7 @@ impl<'a> MonitorCompiler<'a> {
 
     pub fn monitors(&mut self, id: DepotId, classes: &Classes) -> Vec<Monitor> {
         let (depot, mut monitors) = (&self.catalog.depots[id as usize], Vec::<Monitor>::new());
-        let relabels = Relabels::of(&depot.sensors);
+        let relabels = self.catalog.relabels_at(id);
         for &mut (rule, whole, ref mut residues) in self.rules.iter_mut().filter(|it| it.1.is_for(id)) {
             let (first, terms, pinned) = (monitors.len(), whole.terms_at(id), whole.pinned.as_deref());
             let by_class = (pinned.is_none() && !residues.labels.contains(&Label::Sensor)).then_some(classes);

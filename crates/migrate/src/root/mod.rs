@@ -71,7 +71,7 @@ fn end_release(state: &mut State, release: Release) {
     }
     state.end_release_0_5();
     match release {
-        Release::V0_1 | Release::V0_2 | Release::V0_3 => {}
+        Release::V0_1 | Release::V0_2 | Release::V0_3 => state.part_stays_at_relabels(),
         Release::V0_4 => state.keep_way_back(WayBack::To0_4),
         Release::V0_5 => state.keep_way_back(WayBack::To0_5),
     }

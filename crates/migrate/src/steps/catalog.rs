@@ -12,11 +12,18 @@ pub const STEPS: Steps = &[
     ("Catalog", Step::Drop(&["is_restored", "applied"])),
     ("DepotEntry", Step::Drop(&["filled", "moved"])),
     ("Layout", Step::Drop(&["applied", "moved"])),
+    ("Layout", Step::Rewrite(part_stays_at_relabels)),
     ("Depot", Step::Drop(&["turns_since_restore", "revivals_paid_at"])),
     ("Depot", Step::Rename("may_claim_sensors", "is_unheard")),
     ("Rule", Step::Rewrite(|rule| rule.get_mut("every").map(|every| every.items_mut().for_each(in_utc)))),
     ("Watched", Step::Rewrite(|watched| watched.get_mut("every").map(in_utc))),
 ];
+
+/// So a depot judges its log alike before and after its first config.
+fn part_stays_at_relabels(layout: &mut Value) -> Result<(), Error> {
+    let fleet = layout.get("fleet")?.clone();
+    layout.set("history", Value::record([("stays_parted_to", fleet)]))
+}
 
 /// Windows had only a length, from 10 s to a day.
 fn in_utc(every: &mut Value) {

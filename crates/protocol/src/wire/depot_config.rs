@@ -113,7 +113,7 @@ fn code_history(coder: &mut Coder, old: &Layout, history: &mut SiteHistory) {
     if coder.is(Field::Layout, &[context!(Field::Layout, 23)], *history == SiteHistory::default()) {
         return;
     }
-    let SiteHistory { applied, mappings, mappings_from, claims } = history;
+    let SiteHistory { applied, mappings, mappings_from, claims, stays_parted_to } = history;
     edited(coder, 22, &old.history.applied, applied, plainly);
     edited(coder, 23, &old.history.mappings, mappings, |coder, fresh| {
         coder.list(context!(Field::Layout, 24), fresh, |coder, (until, texts)| {
@@ -121,7 +121,13 @@ fn code_history(coder: &mut Coder, old: &Layout, history: &mut SiteHistory) {
             edited(coder, 24, &old.mappings, texts, plainly);
         });
     });
-    coder.usually(context!(Field::Layout, 26), &old.history.mappings_from, mappings_from);
+    let mut versions = (*mappings_from, *stays_parted_to);
+    coder.usually(
+        context!(Field::Layout, 26),
+        &(old.history.mappings_from, old.history.stays_parted_to),
+        &mut versions,
+    );
+    (*mappings_from, *stays_parted_to) = versions;
     edited(coder, 25, &old.history.claims, claims, plainly);
 }
 

@@ -104,7 +104,7 @@ impl Plan {
             Fold::Count => !measure.filter.iter().any(|&predicate| has_nulls[predicate as usize]),
             fold => fold == Fold::Sum,
         });
-        let (needs_zero, relabels) = (needs_zero.collect(), Relabels::of(&layout.sensors));
+        let (needs_zero, relabels) = (needs_zero.collect(), layout.relabels());
         Ok(Plan { layout, relabels, rhythms: rhythms.into_values().collect(), watches, needs_previous, needs_zero })
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tiertrack_protocol::share::{Part, Share};
 use tiertrack_protocol::{Selector, Shared};
-use tiertrack_query::{Catalog, DepotId, Query, QueryId, Relabels, SensorNo, Time, Version};
+use tiertrack_query::{Catalog, DepotId, Query, QueryId, SensorNo, Time, Version};
 
 use crate::{ExcursionId, ExcursionRecord, State};
 
@@ -111,8 +111,8 @@ impl Excursions {
             if only.is_all() {
                 return Some(Part::whole(id.sensor));
             }
-            let sensors = &catalog.depots[id.depot as usize].sensors;
-            let relabels = relabels.entry(id.depot).or_insert_with(|| Relabels::of(sensors));
+            let _sensors = &catalog.depots[id.depot as usize].sensors;
+            let relabels = relabels.entry(id.depot).or_insert_with(|| catalog.relabels_at(id.depot));
             let time_of = |version| self.fleets.range(..=version).next_back().map_or(0, |it| *it.1);
             self.record.part_of(id, (catalog, relabels), time_of, |no| admits(id.depot, no))
         }

@@ -15,6 +15,12 @@ impl State {
         self.is_as_release_0_5
     }
 
+    /// Call for a state of a release before 0.4.0, under which every relabel cut its sensor's runs and ended its `previous`.
+    pub fn part_stays_at_relabels(&mut self) {
+        self.catalog.history.stays_parted_to = self.catalog.version;
+        *self = std::mem::take(self).rederived();
+    }
+
     /// Call once for a state of any earlier release, from a backup or a folder, when all else has been done to it.
     pub fn end_release_0_5(&mut self) {
         self.is_as_release_0_5 = false;

@@ -348,7 +348,7 @@ impl State {
         let followed = self.excursions.open.range(own.clone()).map(|it| it.0.1);
         let mut followed = followed.chain(self.excursions.repeats.range(own).map(|it| it.0.1));
         let is_needed = !events.is_empty() || followed.any(|no| sensors[usize::from(no)].retired.is_some());
-        let relabels = if is_needed { Relabels::of(sensors) } else { Relabels::default() };
+        let relabels = if is_needed { self.catalog.relabels_at(depot) } else { Relabels::default() };
         let (report, mut ended_repeats) = (Report { depot, before, relabels: &relabels }, Vec::new());
         // The start of a run may yet move while its depot looks back, so no other is to be taken for its repeat.
         let looked_back = self.cursor(depot).looked_back();

@@ -75,8 +75,7 @@ fn known_issue_an_unsent_note_is_lost_with_its_depots_disk() {
 }
 
 /// An upgrade from 0.3.0 leaves a note waiting until its depot reports that excursion again. There a relabel began a second one.
-/// Says whether that is listed.
-fn a_note_on_a_second_excursion_outlasts_an_upgrade(is_parted_by_a_relabel: bool) -> bool {
+fn a_note_on_a_second_excursion_outlasts_an_upgrade(is_parted_by_a_relabel: bool) {
     let (mut world, first) = with_an_excursion();
     match is_parted_by_a_relabel {
         true => play(&mut world, &[(Action::Relabel { depot: 1, sensor: 0 }, 10_000)]),
@@ -88,13 +87,6 @@ fn a_note_on_a_second_excursion_outlasts_an_upgrade(is_parted_by_a_relabel: bool
     warm_up(&mut world);
     read(&mut world, 0, COLD, 60_000);
     assert!(is_listed(&world), "the note is gone");
-    world.control.state.excursions().get(second).is_some()
-}
-
-#[test]
-#[should_panic(expected = "the second is not listed")]
-fn known_issue_an_upgrade_joins_the_excursion_that_a_relabel_began_to_the_one_that_it_cut() {
-    assert!(a_note_on_a_second_excursion_outlasts_an_upgrade(true), "the second is not listed");
 }
 
 #[test]
@@ -111,8 +103,7 @@ fn without_their_triggers_these_notes_are_kept() {
 
 /// Release 0.3.0 cut a run at any relabel. No program of it runs here: the relabel is applied as a conversion applies it.
 #[test]
-#[should_panic(expected = "it is open again")]
-fn known_issue_an_upgrade_opens_an_excursion_that_a_relabel_had_cut() {
+fn an_upgrade_neither_opens_an_excursion_that_a_relabel_had_cut_nor_joins_the_next_to_it() {
     let (mut world, id) = with_an_excursion();
     world.has_own_checker = true;
     let mut roster = world.oracle.roster.clone();
@@ -120,10 +111,16 @@ fn known_issue_an_upgrade_opens_an_excursion_that_a_relabel_had_cut() {
     let change = Change::ApplyFleet(roster.fleet().into());
     let relabel = Command::Admin { who: "operator".into(), time: now(&world), change };
     world.control.state.apply_without_reports(Some(relabel));
+    world.control.state.part_stays_at_relabels();
     let converted = world.control.state.snapshot();
     play(&mut world, &[(Action::Kill { node: ROOT }, 0)]);
     world.control.restore(&converted, None).unwrap();
     play(&mut world, &[(Action::Start { node: ROOT }, 60_000)]);
     assert_eq!(source(&mut world).fleet, world.control.state.catalog().fleet_version);
     assert!(world.control.state.excursions().get(id).unwrap().is_cut, "it is open again");
+
+    let second = ExcursionId { start: now(&world), sensor: 2, ..id };
+    warm_up(&mut world);
+    read(&mut world, 0, COLD, 60_000);
+    assert!(world.control.state.excursions().get(second).is_some(), "the second is not listed");
 }

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use super::{Events, ExcursionEvent, ExcursionFinder, Extremes, RunSearch, explain};
-use crate::{Floor, Layout, Log, Logged, Monitor, Relabels, RuleId, SensorNo, Time};
+use crate::{Floor, Layout, Log, Logged, Monitor, RuleId, SensorNo, Time};
 
 pub struct Follower {
     layout: Arc<Layout>,
@@ -34,7 +34,7 @@ impl Follower {
     ) -> io::Result<Follower> {
         let (old, new): (Vec<Monitor>, Vec<_>) =
             layout.monitors.iter().cloned().partition(|monitor| rules.contains(&monitor.rule));
-        let (relabels, known) = (Relabels::of(&layout.sensors), known.map(|it| &it.finder));
+        let (relabels, known) = (layout.relabels(), known.map(|it| &it.finder));
         let finder = ExcursionFinder::at(log, (&old, &relabels), floor, time, known.as_slice())?;
         let search = |since: Time| {
             let finder = ExcursionFinder::blank(&new, &relabels, since.max(earliest).max(floor.logged_at).min(time));

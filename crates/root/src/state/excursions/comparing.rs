@@ -4,7 +4,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use tiertrack_protocol::lists::{Entry, Key, ListDifference, ListDigests, ListPart};
 use tiertrack_protocol::share::Reach;
-use tiertrack_query::{DepotId, Relabels, Time};
+use tiertrack_query::{DepotId, Time};
 
 use super::{Excursion, ExcursionId, ExcursionRecord};
 use crate::State;
@@ -27,7 +27,7 @@ impl ExcursionRecord {
 impl State {
     pub(in crate::state) fn compare_list(&self, depot: DepotId, theirs: &ListDigests) -> ListDifference {
         let (record, cursor, mut after) = (&*self.excursions, self.cursor(depot), theirs.after);
-        let relabels = Relabels::of(&self.catalog.depots[depot as usize].sensors);
+        let relabels = self.catalog.relabels_at(depot);
         let next = |&key: &Key| record.next_to_compare(depot, theirs.oldest, key);
         let entry = |key @ (sensor, rule, start): Key| {
             let id = ExcursionId { start, depot, sensor, rule };

@@ -6,7 +6,7 @@
 
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::STALE_AFTER;
-use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Millis, Relabels, RuleId, RunEnd, Stage, Time, lasted_to};
+use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Millis, RuleId, RunEnd, Stage, Time, lasted_to};
 
 use super::merging::Run;
 use super::{ExcursionId, Report};
@@ -136,7 +136,8 @@ impl State {
         let lag = self.excursions.lags.get(&(id.depot, id.sensor, id.rule)).copied().unwrap_or(0);
         let now = self.cursor(id.depot).time + self.overdue(id.depot) - lag.max(self.lead_of_log(id.depot));
         let sensors = &self.catalog.depots[id.depot as usize].sensors;
-        let relabels = sensors[usize::from(id.sensor)].retired.map(|_| Relabels::of(sensors)).unwrap_or_default();
+        let relabels =
+            sensors[usize::from(id.sensor)].retired.map(|_| self.catalog.relabels_at(id.depot)).unwrap_or_default();
         let profile = sensors[usize::from(relabels.last(id.sensor))].profile();
         let uploaded_to = self.excursions.get(id).and_then(|it| it.uploaded_to).unwrap_or(Time::MIN);
         lasted_to(profile, now, uploaded_to)

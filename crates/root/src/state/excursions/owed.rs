@@ -170,8 +170,7 @@ impl Pages {
     }
 
     fn whereabouts(&self, id: ExcursionId, relabels: &mut HashMap<DepotId, Relabels>, from: Time) -> Whereabouts<'_> {
-        let sensors = &self.catalog.depots[id.depot as usize].sensors;
-        let stay = relabels.entry(id.depot).or_insert_with(|| Relabels::of(sensors)).stay(&id.sensor);
+        let stay = relabels.entry(id.depot).or_insert_with(|| self.catalog.relabels_at(id.depot)).stay(&id.sensor);
         Whereabouts::new((&self.catalog, &self.timeline), (id.depot, stay), from)
     }
 

@@ -35,8 +35,8 @@ impl State {
             return;
         }
         let cut_short = self.excursions.newest_first(None, false).filter_map(|(id, _)| {
-            let (rule, sensors) = (gone.get(&id.rule)?, &self.catalog.depots[id.depot as usize].sensors);
-            let relabels = relabels.entry(id.depot).or_insert_with(|| Relabels::of(sensors));
+            let rule = gone.get(&id.rule)?;
+            let relabels = relabels.entry(id.depot).or_insert_with(|| self.catalog.relabels_at(id.depot));
             let numbers = self.catalog.run_numbers(rule, (id.depot, relabels), &id.sensor);
             (numbers != relabels.stay(&id.sensor)).then(|| (id, Reach::of(numbers, id.sensor)))
         });

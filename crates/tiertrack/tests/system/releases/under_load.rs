@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::read_to_string;
 use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
@@ -169,7 +170,7 @@ fn upgrade_under_load(upgrade_roots: fn(&mut Network), waits_for_every_depot: bo
     others.iter().filter(|_| !is_installed_early).for_each(|depot| upgrade(&mut network, depot));
     let upgraded = now();
     if waits_for_every_depot {
-        let names_it = |why: String| why.contains(&format!("before the migration: {away}.")).then_some(());
+        let names_it = |why: String| why.contains(&format!("or migration: {away}.")).then_some(());
         eventually("only one depot is awaited", || names_it(network.api("r1").get(PATH).err()?.to_string()));
     } else {
         eventually("all but one depot are current", || are_covered(&network, others.len(), "covered_to", upgraded));
@@ -210,7 +211,10 @@ fn a_loaded_network_is_upgraded_by_way_of_a_backup() {
 #[test]
 #[ignore = "it needs the program of an earlier release"]
 fn a_loaded_network_is_upgraded_in_place() {
-    upgrade_under_load(upgrade_roots_in_place, true, false);
+    // The folders of later releases keep every report.
+    let version = Command::new(env::var("EARLIER_PROGRAM").unwrap()).arg("--version").output().unwrap();
+    let waits = [" 0.2.", " 0.3."].iter().any(|it| String::from_utf8_lossy(&version.stdout).contains(it));
+    upgrade_under_load(upgrade_roots_in_place, waits, false);
 }
 
 #[test]
