@@ -156,6 +156,7 @@ pub struct Parcel {
     pub names: Vec<String>,
     block: Vec<u8>,
     /// In order. Only the ids of requests and of frames mean the same at another depot.
+    #[serde(default)]
     stamps: Vec<ParcelStamp>,
 }
 
