@@ -18,3 +18,7 @@ So it holds no expected text that a change of the API would outdate. All six rep
 
 **Totals were frozen by accident.** Hubs and the archive keep a depot's totals as they were written, and a rebuilt depot ignored any other format. So raising that version would have made a break at the first disk that was lost after an upgrade,
 and the evaluator's saved state could not change. Fetched totals now go through the migration, which the daemon hands to the depot and to the hub. Only the cursor at their head is still fixed.
+
+**What the tests then caught,** within the same release. A relayed parcel gained a field with no default, and two kinds of relayed message were dropped, so that a log with one could not be read. And the roots began to revive a retired depot's sensors before each new query.
+That was left out of replays of 0.4.0 and 0.5.0, but not of older logs, where it took the version that an operator's next change had been tried on, and that change was lost. Every replay now sets the flag.
+Some 570 logs from the simulator of 0.5.0, with its faults, also replayed alike. They are not kept.

@@ -158,6 +158,7 @@ fn replay_without_reports(
 ) -> Result<State, Error> {
     let state = snapshot.map(state_to_replay_on).transpose()?.unwrap_or_default();
     let mut replay = Replay { state, ..Replay::default() };
+    replay.state.act_as_release_0_5();
     for entry in entries {
         let (release, list) = match &entry[..] {
             [0, list @ ..] if !list.is_empty() => (Release::V0_3, list),

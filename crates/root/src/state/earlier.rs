@@ -5,12 +5,12 @@
 use super::State;
 
 impl State {
-    /// Call before commands of release 0.5.0 are replayed, and before those of 0.4.0 too.
+    /// Call before commands of release 0.5.0 are replayed, and before those of any earlier one too.
     pub fn act_as_release_0_5(&mut self) {
         self.is_as_release_0_5 = true;
     }
 
-    /// Whether the command being applied is of release 0.5.0 or 0.4.0.
+    /// Whether the command being applied is of release 0.5.0 or an earlier one.
     pub fn is_as_release_0_5(&self) -> bool {
         self.is_as_release_0_5
     }
