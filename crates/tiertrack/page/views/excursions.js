@@ -28,6 +28,8 @@ const TITLES = {
 /** @param {{acknowledged: import("./notes.js").Note | null, needs_new_note?: boolean}} it */
 const noteThatCounts = (it) => (it.needs_new_note ? null : it.acknowledged);
 
+const needsNoNote = (it) => it.explained || it.imported;
+
 /** A depot cannot tell which of them the control room has acknowledged, so it leaves them to that for as long as it is heard. */
 export function toAcknowledge() {
   return store.counts === null || depot.uplink?.is_heard ? 0 : store.counts.open_unacknowledged + store.counts.ended_unacknowledged;
@@ -119,7 +121,7 @@ function Past({ at: { rule, sensor, open, acknowledged, explained, after } }) {
 export function List({ title, name, list: { excursions: all, next }, aside, chosen, filter }) {
   const [excursions, withdrawn] = [all.filter((it) => !it.withdrawn), all.filter((it) => it.withdrawn)];
   const isAnswering = noteDrafts.get(name) !== null;
-  const waiting = excursions.filter((it) => !noteThatCounts(it) && !it.explained);
+  const waiting = excursions.filter((it) => !noteThatCounts(it) && !needsNoNote(it));
   const subject = `${waiting[0]?.sensor} and ${plural(waiting.length - 1, "other excursion")}`;
   const answer = () => beginNote(name, waiting.map(({ id }) => id), subject);
   const offersAll = store.mayAcknowledge && !isAnswering && waiting.length > 1;
@@ -180,7 +182,7 @@ function Line({ it, isChosen }) {
   const isBlind = it.end === null && (depot.silent.has(it.sensor) || sourceOf(it.depot)?.stale || it.sensor in (sourceOf(it.depot)?.silent ?? {}));
   const acknowledged = noteThatCounts(it);
   return html`
-    <div class="excursion ${it.end === null ? "open" : ""} ${acknowledged || it.explained ? "answered" : ""}" aria-selected=${isChosen} data-excursion=${it.id}>
+    <div class="excursion ${it.end === null ? "open" : ""} ${acknowledged || needsNoNote(it) ? "answered" : ""}" aria-selected=${isChosen} data-excursion=${it.id}>
       <a href=${href({ view: "sensors", sensor: it.sensor, excursion: it.id })}>
         <b>${it.sensor} <small>at</small> ${it.depot}</b>
         <span class="dim">${[it.rule, ...labelled(it.labels)].join(" · ")}</span>
@@ -192,14 +194,15 @@ function Line({ it, isChosen }) {
           ${it.severity !== "critical" && html`<${Badge} tone="open">${it.severity}<//>`}
           <${Explanation} it=${it} />
           <${Held} it=${it} />
+          ${it.imported && html`<${Badge} tone="open" title="It is from before its sensor joined the fleet, and needs no note">imported<//>`}
           ${it.cut && html`<${Badge} tone="warn" title="A lost disk, or a change of rule or fleet, ended it">cut<//>`}
           ${it.end !== null && it.listed_at - it.end > LATE_MS && html`<${Badge} tone="open">learned of late<//>`}
         </b>
         <span class="dim">${it.end === null ? "since" : "from"} ${moment(it.start)}${it.end !== null && ` to ${until(it)}`} UTC${it.end === null && " · its values may be 30 s behind"}${it.min_max_exact === false && " · its values may have been less extreme"}</span>
       </a>
       <div class="owner">
-        ${acknowledged ? html`<b>${author(acknowledged)}</b>` : !store.mayAcknowledge && !it.explained && html`<span class="dim">${isDepot ? "no note here" : "nobody yet"}</span>`}
-        ${store.mayAcknowledge && !isAnswering && html`<button onClick=${answer}>${acknowledged || it.explained ? "Add a note" : "Acknowledge"}</button>`}
+        ${acknowledged ? html`<b>${author(acknowledged)}</b>` : !store.mayAcknowledge && !needsNoNote(it) && html`<span class="dim">${isDepot ? "no note here" : "nobody yet"}</span>`}
+        ${store.mayAcknowledge && !isAnswering && html`<button onClick=${answer}>${acknowledged || needsNoNote(it) ? "Add a note" : "Acknowledge"}</button>`}
       </div>
       <${Notes} notes=${it.acknowledgements} />
       ${isAnswering && html`<${NoteForm} of=${it.id} />`}
