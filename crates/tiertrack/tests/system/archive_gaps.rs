@@ -100,10 +100,15 @@ fn what_a_lost_disk_logged_during_an_outage_is_shown_as_lost() {
     assert_eq!(history(&network, "t1", first - MINUTE, first)["incomplete"], Value::Null);
 }
 
+/// A root that loses its disk then knows of no coverage.
+fn without_vault() -> Network {
+    Network::start_with(write_fleet, &[&QUICK[..], &["--no-vault"]].concat())
+}
+
 /// The second time, it is an empty disk that meets those roots, and only its hubs know that there was another.
 #[test]
 fn roots_that_never_covered_a_depot_do_not_erase_its_loss_from_the_archive() {
-    let mut network = Network::start_with(write_fleet, &QUICK);
+    let mut network = without_vault();
     let relays = network.relay("d1", ["h1", "h2"]);
     let (first, _) = archived(&network, "d1", "t1");
     relays.iter().for_each(|relay| relay.set(Flow::Cut));
@@ -131,7 +136,7 @@ fn roots_that_never_covered_a_depot_do_not_erase_its_loss_from_the_archive() {
 
 #[test]
 fn nor_do_they_if_it_came_back_from_an_old_copy() {
-    let mut network = Network::start_with(write_fleet, &QUICK);
+    let mut network = without_vault();
     let relays = network.relay("d1", ["h1", "h2"]);
     let (data, image) = (network.node("d1").data.clone(), network.path("image"));
     archived(&network, "d1", "t1");
@@ -163,7 +168,7 @@ fn nor_do_they_if_it_came_back_from_an_old_copy() {
 /// The copy has then never been reset, and only its hubs know what it lacks.
 #[test]
 fn nor_do_they_if_the_same_copy_is_put_back_again_for_them() {
-    let mut network = Network::start_with(write_fleet, &QUICK);
+    let mut network = without_vault();
     let relays = network.relay("d1", ["h1", "h2"]);
     let (data, image) = (network.node("d1").data.clone(), network.path("image"));
     let copy = |from, to| succeeded(Command::new("cp").arg("-a").args([from, to]).output().unwrap());
