@@ -16,6 +16,7 @@ This replaces the rule that an expected failure must come, and the folder of dor
 
 What it gives up: a new bug that shows in fewer seeds than that is *listed*, where it used to stop the change. Each draw is compared only with the last, so many small rises add up unseen, except in the file's history.
 And a seed stops at its first violation, so lateness still hides whatever would follow it.
+[A second reading](runs/review-of-the-redraw.md) closed these last two.
 
 ## Options
 

@@ -56,6 +56,8 @@ pub struct Progress {
     root_was_away_at: Instant,
     /// When a hub last asked for depots from another.
     pub moved_at: Option<Instant>,
+    /// Nothing is demanded to be on time. All must still be true, and in its place at rest.
+    pub is_patient: bool,
 }
 
 impl Progress {
@@ -261,15 +263,16 @@ impl World {
             && self.now - self.progress.disturbed_at >= PATIENCE + self.oracle.roster.most_leeway();
         // Lost packets are a fault too, if enough come together to make depots move.
         let has_just_moved = self.plan.weather.loss_percent > 0 && self.progress.moved_at > Some(self.now - AFTER_MOVE);
+        let is_timed = !self.progress.is_patient;
         Demands {
-            fresh,
-            current_rows,
+            fresh: if is_timed { fresh } else { 0 },
+            current_rows: is_timed && current_rows,
             held_up,
             slow_to_look_back: self.slow_to_look_back(),
             can_judge: self.control.can_judge(self.now),
             root_was_away_at: self.progress.root_started_at.max(self.progress.root_was_away_at),
             is_prompt: !self.plan.slows_a_link(),
-            no_holds: (self.plan.ending == Ending::Calm || self.faulted_at.is_none()) && !has_just_moved,
+            no_holds: is_timed && (self.plan.ending == Ending::Calm || self.faulted_at.is_none()) && !has_just_moved,
         }
     }
 }

@@ -23,6 +23,11 @@ const SHRINKING: Duration = Duration::from_secs(60);
 /// A rise is beyond chance if it is less likely than this. About five counts are large enough to be tested, so one draw in 50 or so
 /// raises a false alarm.
 const CHANCE: f64 = 0.005;
+const ALL_LATE: &str = "all that are late";
+const ALL_WORSE: &str = "all that are more than late";
+/// The totals of the last release. Each draw is held to these as well as to the last draw, so that small rises cannot add up.
+/// Lower them at a release, and never raise them.
+const RELEASED: [(&str, usize); 2] = [(ALL_LATE, 15), (ALL_WORSE, 3)];
 
 pub fn in_repository(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
@@ -107,7 +112,7 @@ fn compare(before: &Expected, after: &Expected) -> Vec<String> {
     let mut counts: BTreeMap<(u8, &str), [BTreeSet<&str>; 2]> = BTreeMap::new();
     for (when, expected) in [before, after].into_iter().enumerate() {
         for Entry { subject, kind, .. } in &expected.0 {
-            let total = if is_late(kind) { (1, "all that are late") } else { (3, "all that are more than late") };
+            let total = if is_late(kind) { (1, ALL_LATE) } else { (3, ALL_WORSE) };
             for row in [(total.0 - 1, kind.as_str()), total] {
                 counts.entry(row).or_default()[when].insert(subject);
             }
@@ -120,6 +125,8 @@ fn compare(before: &Expected, after: &Expected) -> Vec<String> {
     {
         println!("{before:>6} {after:>6}  {kind}");
         rises.extend(is_beyond_chance(before, after).then(|| format!("{kind}: from {before} to {after}")));
+        let released = RELEASED.iter().find(|it| it.0 == *kind && is_beyond_chance(it.1, after));
+        rises.extend(released.map(|(_, then)| format!("{kind}: from {then} in the last release to {after}")));
     }
     rises
 }
@@ -144,6 +151,14 @@ mod tests {
     fn only_a_large_rise_is_beyond_chance() {
         let least = |before| (0..).find(|&after| is_beyond_chance(before, after)).unwrap();
         assert_eq!([0, 3, 8, 18].map(least), [8, 15, 24, 39]);
+    }
+
+    #[test]
+    fn small_rises_do_not_add_up() {
+        let lost = |seed| Entry { subject: expected::seed_name(seed), kind: "lost".into(), kept_as: None };
+        let draw = |seeds| Expected((0..seeds).map(lost).collect());
+        assert_eq!(compare(&draw(3), &draw(6)), [""; 0]);
+        assert_eq!(compare(&draw(39), &draw(40)).len(), 1);
     }
 
     #[test]

@@ -68,7 +68,10 @@ impl World {
             let [limit, default] = [self.plan.tuning, Tuning::default()].map(|it| it.limit_ppm as i64);
             let patience =
                 within * default / limit.min(default) + self.oracle.roster.depots[depot].stale_after.leeway();
-            ensure!(now - since <= patience, "a depot with a path is starved: d{depot} has not moved since {since}");
+            ensure!(
+                now - since <= patience || self.progress.is_patient,
+                "a depot with a path is starved: d{depot} has not moved since {since}"
+            );
         }
         Ok(())
     }

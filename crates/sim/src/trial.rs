@@ -8,6 +8,7 @@ use tiertrack_protocol::Tuning;
 use tiertrack_query::{Millis, Reading};
 
 use super::action::Action;
+use super::expected::is_late;
 use super::gap::Gaps;
 use super::pages::OnCall;
 use super::plan::{Ending, Plan};
@@ -68,9 +69,22 @@ impl Failure {
     }
 }
 
+/// A world stops at its first violation, and a loss often shows first as lateness. So one that is late is played again with no deadlines,
+/// and counts as only late if that finds nothing.
 pub fn run(plan: &Plan, trace: bool) -> Result<Summary, Violation> {
+    let play_on = |trace| run_once(plan, true, trace);
+    match run_once(plan, false, trace) {
+        Err(late) if is_late(&late.kind) => {
+            play_on(false).or_else(|worse| if trace { play_on(true) } else { Err(worse) }).and(Err(late))
+        }
+        outcome => outcome,
+    }
+}
+
+fn run_once(plan: &Plan, is_patient: bool, trace: bool) -> Result<Summary, Violation> {
     guard(|| {
         let mut world = World::new(plan.clone(), trace)?;
+        world.progress.is_patient = is_patient;
         play(&mut world).with_context(|| format!("at {:.3} s", world.now as f64 / 1000.0))?;
         let compared = world.check_values_without_notes(CURSORS_WITHOUT_NOTE)?;
         let mut exercised = count(&mut world);
@@ -170,7 +184,7 @@ pub fn wait_for(world: &mut World, check: impl Fn(&mut World) -> Result<()>) -> 
 fn check_rest(world: &mut World) -> Result<()> {
     let (answers, demands) = &world.shown;
     // Below the default limit, empty reports alone can be too much. Everything must then arrive all the same.
-    let may_lag = world.plan.tuning.limit_ppm < Tuning::default().limit_ppm;
+    let may_lag = world.plan.tuning.limit_ppm < Tuning::default().limit_ppm || world.progress.is_patient;
     ensure!(demands.current_rows || may_lag, "a hub is still throttled: {:?}", answers.throttled);
     for source in &answers.sources {
         ensure!(source.hub == source.home, "a depot has not gone home: {source:?}");
@@ -235,4 +249,22 @@ fn count(world: &mut World) -> Counts {
         *counts.entry(kind).or_default() += 1;
     }
     counts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pinned::{self, World};
+
+    #[test]
+    fn a_late_world_is_played_on_to_the_judges_at_rest() {
+        let late = pinned::open_plans().unwrap().into_iter().filter_map(|subject| match subject.world {
+            World::Open(kept) if is_late(&kept.kind) && kept.fails_as_it_did() => Some(kept.plan),
+            _ => None,
+        });
+        for plan in late.take(2) {
+            let summary = run_once(&plan, true, false).unwrap_or_else(|violation| panic!("{}", violation.details));
+            assert!(summary.exercised["rows_checked"] > 0);
+        }
+    }
 }
