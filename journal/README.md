@@ -173,6 +173,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 
 **Checking and tools**
 - [The tests pin bugs, and not timings](unpinned-timing.md)
+- [The lab tells its checker of no restore, and waits for nothing that its own faults hold up](the-lab-tells-of-no-restore.md)
 - [`./test` builds once, and waits once](one-build-for-tests.md)
 - [Keeping a failing seed as a plan](kept-plans.md)
 - [A checker that shares nothing with the system](checker.md)
@@ -330,6 +331,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [The last fixes of 0.5, and the regressions that they brought](runs/last-fixes-of-0.5.md)
 - [The last check of 0.5](runs/last-check-of-0.5.md)
 - [A review of upgrades and going back](runs/review-of-going-back.md), and [one of its fixes](runs/review-of-editions.md)
+- [A second reading of the redraw, the single build and the checker's one history](runs/review-of-the-redraw.md)
 
 ## Terms
 

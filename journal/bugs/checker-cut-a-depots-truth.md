@@ -35,4 +35,4 @@ Two harsh runs of seed 7101 at 3 hubs, on a busy machine, were never judged, sin
 | `--workload hard --seconds 300` | "d0097 takes no readings" | It had booted ten years ahead, and had reached no root since, so it rightly refused readings. Why it reached none was not traced |
 | `--seconds 240` | "no root takes a change of the queries" | The lab had rebooted all three roots, two with wrong clocks, so they rightly waited |
 
-Next, let the lab wait out what its own faults cause, and run 40 hubs with `--keep`. `--timeline d0168` then tells the two ways apart.
+[Both waits are gone](../the-lab-tells-of-no-restore.md). Next, run 40 hubs with `--keep`. `--timeline d0168` then tells the two ways apart.

@@ -2,7 +2,9 @@
 //!
 //! Every other check looks at the answers that came, so a root or a stream that says nothing would pass them all.
 
-use super::faults::{Faults, clear_of};
+use std::collections::BTreeSet;
+
+use super::faults::{Fault, Faults, Node, clear_of};
 use super::record::{Answered, Form, Watched};
 use super::violation::{Kind, Violations};
 use super::{GRACE, Ms, STALE_AFTER, WORST_TIME_ERROR};
@@ -22,11 +24,23 @@ pub fn check(watched: &Watched, faults: &Faults, found: &mut Violations) {
             }
         }
     }
+    check_restores(watched, faults, found);
     let wrong_clocks = faults.wrong_clocks(None);
     for &Answered { received, time, moment, .. } in &watched.answers {
         let is_years_out = (time - received).abs() > WORST_TIME_ERROR;
         if is_years_out || time != moment && clear_of(&wrong_clocks, received - GRACE, received) {
             found.add(Kind::Clock, received, || format!("an answer's `time` is off by {} ms", time - received));
+        }
+    }
+}
+
+/// Restored roots answer within 30 s, whichever depots are away.
+fn check_restores(watched: &Watched, faults: &Faults, found: &mut Violations) {
+    let restores = faults.of(Node::Root).filter(|it| it.fault == Fault::Restore);
+    for end in BTreeSet::from_iter(restores.map(|it| it.to)) {
+        let answered = watched.answers.iter().map(|it| it.received).find(|&at| at > end).unwrap_or(watched.end);
+        if (end..answered - GRACE).any(|from| faults.roots_can_resume(from, from + GRACE)) {
+            found.add(Kind::Progress, end, || format!("restored roots gave no answer for {} ms", answered - end));
         }
     }
 }

@@ -96,7 +96,7 @@ fn check_pace(
         }
         for outage in outages.iter().filter(|outage| outage.start <= *until && *from <= outage.end) {
             backlog_until = backlog_until.max(outage.end + (lag + outage.end - from) / CATCH_UP);
-            let is_deep = |it: &Sighting| it.restores == seen.restores && it.from > outage.start + IN_FLIGHT;
+            let is_deep = |it: &Sighting| it.from > outage.start + IN_FLIGHT;
             // A depot that was away brings word of what was stored before it left.
             let is_impossible = source.archived_to > Some(outage.start + IN_FLIGHT) && source.archived_to < Some(*from);
             if is_impossible && before.is_some_and(|it| is_deep(it) && it.source.archived_to < source.archived_to) {

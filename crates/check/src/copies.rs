@@ -69,7 +69,7 @@ fn a_quiet_depots_copy_may_trail_by_a_report_but_not_for_long() {
     let shown = |from: Ms, until, copied_to| {
         let source =
             Source { hub: Some(0), covered_to: Some(from), copied_to: Some(Some(copied_to)), ..Source::default() };
-        Sighting { source, restores: 0, first: from, last: until, from, until, received: [from, until] }
+        Sighting { source, first: from, last: until, from, until, received: [from, until] }
     };
     let found_after = |millis: Ms| {
         let sightings = vec![shown(500_000, 599_000, 500_000), shown(600_000, 600_000 + millis, 500_000)];

@@ -80,8 +80,6 @@ pub struct Acknowledged {
 pub struct Listing {
     /// When it was complete.
     at: Ms,
-    /// How many times the roots had been restored by then.
-    restores: usize,
     /// By depot, its `covered_to` before the list was asked for, and after it had come.
     covered: Vec<(Option<Ms>, Option<Ms>)>,
     changed: Vec<Listed>,
@@ -89,8 +87,8 @@ pub struct Listing {
 }
 
 impl Listing {
-    pub fn new(at: Ms, restores: usize, covered: Vec<(Option<Ms>, Option<Ms>)>) -> Listing {
-        Listing { at, restores, covered, ..Listing::default() }
+    pub fn new(at: Ms, covered: Vec<(Option<Ms>, Option<Ms>)>) -> Listing {
+        Listing { at, covered, ..Listing::default() }
     }
 }
 
@@ -122,10 +120,6 @@ impl Excursions {
     /// Takes a list that was asked for after everything that this has been told so far.
     pub fn observe(&mut self, mut listing: Listing, list: Vec<Listed>) {
         let (at, found) = (listing.at, &mut self.violations);
-        let is_restored = self.listings.last().is_some_and(|last| last.restores != listing.restores);
-        if is_restored {
-            self.notes.clear();
-        }
         if let Some([newer, older]) = list.array_windows().find(|[newer, older]| newer.start < older.start) {
             found.add(Kind::Excursion, at, || format!("{newer:?} is listed before {older:?}"));
         }
@@ -133,7 +127,7 @@ impl Excursions {
         for listed in list {
             let before = earlier.remove(&listed.id);
             let notes = HashSet::from_iter(listed.acknowledgements.iter().map(|it| it.note.clone()));
-            let was_noted = before.as_ref().filter(|_| !is_restored).map_or(&[][..], |it| &it.acknowledgements);
+            let was_noted = before.as_ref().map_or(&[][..], |it| &it.acknowledgements);
             // Notes are listed oldest first, so one that has just come from a depot may go before those of the roots.
             let given = self.notes.get(&listed.id);
             let in_place =
@@ -154,7 +148,7 @@ impl Excursions {
                 found.add(Kind::Excursion, at, || format!("{twin:?} is listed twice"));
             }
         }
-        if let Some(gone) = earlier.values().next().filter(|_| !is_restored) {
+        if let Some(gone) = earlier.values().next() {
             found.add(Kind::Excursion, at, || format!("{gone:?} is no longer listed under that id"));
         }
         listing.gone = earlier.into_keys().collect();

@@ -37,7 +37,7 @@ pub enum Fault {
     Clock,
     /// Killed, and started again without the writes that it had not synced.
     PowerLoss,
-    /// Every root is killed and emptied, and they start again from a backup.
+    /// Every root is killed and emptied, and they start again from a backup and a whole vault. It excuses no more than a kill.
     Restore,
     /// Killed, and started again with one bit of its files flipped.
     Damage,
@@ -109,6 +109,8 @@ pub struct Faults {
     pub roots_out: Vec<Vec<Range<Ms>>>,
     /// When most roots' clocks were wrong at once. Fewer have no effect on the time.
     misled: Vec<Range<Ms>>,
+    /// When half of the hubs or more were out.
+    few_hubs: Vec<Range<Ms>>,
 }
 
 impl Faults {
@@ -124,6 +126,7 @@ impl Faults {
         let mut rootless = at_least(roots.len().div_ceil(2), of(|node| *node == Node::Root));
         rootless.push(Ms::MIN..start);
         let hubless = at_least(fleet.hubs.len(), of(|node| matches!(node, Node::Hub(_))));
+        let few_hubs = at_least(fleet.hubs.len().div_ceil(2), of(|node| matches!(node, Node::Hub(_))));
         let mut pathless = vec![[rootless.clone(), hubless].concat(); fleet.depots.len()];
         for (node, outage) in real() {
             if let Node::Depot(depot) = node {
@@ -138,7 +141,7 @@ impl Faults {
         let root_clocks = outages.iter().filter(|(node, outage)| *node == Node::Root && outage.fault.is_clock());
         let misled = at_least(roots.len() / 2 + 1, root_clocks.map(|(_, outage)| outage).collect());
         let leeways = fleet.depots.iter().map(|depot| depot.leeway()).collect();
-        Ok(Faults { outages, pathless, leeways, rootless, roots_out, misled })
+        Ok(Faults { outages, pathless, leeways, rootless, roots_out, misled, few_hubs })
     }
 
     /// Whether the depot had a path all the time from `from` to `to`.
@@ -162,6 +165,11 @@ impl Faults {
 
     pub fn roots_work(&self, from: Ms, to: Ms) -> bool {
         clear_of(&self.rootless, from, to)
+    }
+
+    /// Whether restored roots had all that they wait for: a majority, a time that it agrees on, and over half of the hubs.
+    pub fn roots_can_resume(&self, from: Ms, to: Ms) -> bool {
+        [&self.rootless, &self.misled, &self.few_hubs].into_iter().all(|gaps| clear_of(gaps, from, to))
     }
 
     pub fn of(&self, node: Node) -> impl Iterator<Item = &Outage> {

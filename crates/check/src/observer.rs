@@ -74,10 +74,6 @@ pub enum Event {
     Deleted {
         name: String,
     },
-    /// A backup is about to be asked for. No query is changing until it has been taken.
-    BackingUp,
-    /// Every root is down, and they will come back from the last backup.
-    Restored,
 }
 
 struct Request {
@@ -98,10 +94,6 @@ pub struct Observer {
     names: BTreeMap<String, Standing>,
     requests: HashMap<Client, Request>,
     newest: Arc<View>,
-    /// The queries and the newest view when the last backup was asked for.
-    backup: (BTreeMap<String, Standing>, Arc<View>),
-    /// The queries that restored roots have to roll forward, and when they must have done so, once they have answered.
-    rolling: (Vec<String>, Option<Ms>),
     /// For each depot, the stale sighting that some client showed last.
     last_stale: Vec<Option<usize>>,
     next_even: Ms,
@@ -125,8 +117,6 @@ impl Observer {
             names,
             requests: HashMap::new(),
             newest: Arc::default(),
-            backup: Default::default(),
-            rolling: Default::default(),
             next_even: 0,
             eventful_debt: 0,
         })
@@ -144,14 +134,11 @@ impl Observer {
     pub fn observe(&mut self, event: Event) -> Result<()> {
         match event {
             Event::Asking { client, at, from } => {
-                let (mut names, floor) = (self.names.clone(), self.newest.clone());
-                let rolling = self.rolling.0.iter().filter(|_| self.rolling.1.is_none_or(|until| at < until));
-                names.extend(rolling.map(|name| (name.clone(), Standing::Changing)));
+                let (names, floor) = (self.names.clone(), self.newest.clone());
                 self.requests.insert(client, Request { asked: at, from, names, floor, showing: Vec::new() });
             }
             Event::Received { client, root, form, at, frame } => {
                 if let Some(mut request) = self.requests.remove(&client) {
-                    self.rolling.1.get_or_insert(at + GRACE);
                     self.receive(&mut request, root, form, at, &frame);
                     self.requests.insert(client, request);
                 }
@@ -179,15 +166,6 @@ impl Observer {
                 self.record.definitions.extend(definitions);
             }
             Event::Deleted { name } => drop(self.names.remove(&name)),
-            Event::BackingUp => self.backup = (self.names.clone(), self.newest.clone()),
-            // This is the one time that answers go back, and they may go no further than to the backup.
-            Event::Restored => {
-                let (then, now) = (&self.backup.0, &self.names);
-                let changed = then.keys().chain(now.keys()).filter(|&name| then.get(name) != now.get(name));
-                (self.rolling, self.newest) = ((changed.cloned().collect(), None), self.backup.1.clone());
-                self.requests.clear();
-                self.record.restores += 1;
-            }
         }
         Ok(())
     }
@@ -299,12 +277,11 @@ impl Observer {
     /// any client has seen the depot stale, or a wrong answer could hide between two right ones in the same state.
     fn note_sources(&mut self, view: &View, at: Ms, showing: &mut Vec<usize>) {
         showing.resize(view.sources.len(), usize::MAX);
-        let restores = self.record.restores;
         let depots = self.record.depots.iter_mut().zip(&mut self.last_stale);
         for ((source, (timeline, last_stale)), shown) in view.sources.iter().zip(depots).zip(showing) {
             let sightings = &mut timeline.sightings;
             if sightings.get(*shown).is_none_or(|seen| seen.source != *source) {
-                let mut recent = (0..sightings.len()).rev().take(4).filter(|&it| sightings[it].restores == restores);
+                let mut recent = (0..sightings.len()).rev().take(4);
                 *shown = recent.find(|&place| sightings[place].source == *source).unwrap_or(sightings.len());
             }
             let View { time, moment, .. } = *view;
@@ -324,7 +301,6 @@ impl Observer {
                 }
                 None => sightings.push(Sighting {
                     source: source.clone(),
-                    restores,
                     first: time,
                     last: time,
                     from: moment,

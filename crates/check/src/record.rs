@@ -34,8 +34,6 @@ pub struct Watched {
     pub snapshots: Vec<Snapshot>,
     /// Whether the last of `snapshots` is the closing one, which shows every window of the run.
     pub closed: bool,
-    /// How many times the roots were restored from a backup.
-    pub restores: usize,
     /// What the reply to each correction said.
     pub moved_at: Vec<Option<Ms>>,
     pub excursions: Excursions,
@@ -81,8 +79,6 @@ pub struct Timeline {
 #[derive(Serialize, Deserialize)]
 pub struct Sighting {
     pub source: Source,
-    /// How many times the roots had been restored by then.
-    pub restores: usize,
     pub first: Ms,
     pub last: Ms,
     pub from: Ms,

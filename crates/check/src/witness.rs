@@ -109,16 +109,13 @@ impl Witness<'_> {
         self.sent.losses.first().is_none_or(|loss| batch < loss.batches)
     }
 
-    /// Receipts up to this log time stand. They were covered before anything could change them, by roots that did not forget that.
+    /// Receipts up to this log time stand. They were covered before anything could change them.
     fn stands_to(&self) -> Ms {
         let clones = self.faults.of(Node::Depot(self.depot)).filter(|it| it.fault == Fault::Clone).map(|it| it.from);
         let losses = self.sent.losses.iter().map(|loss| loss.at).chain(self.sent.damage.map(|damage| damage.at));
         let covered = clones.chain(losses).min().map(|at| {
             let before = self.sightings().iter().filter(|seen| seen.received[0] < at);
-            let after = self.sightings().iter().filter(|seen| seen.received[0] >= at);
-            let covered = |seen: &Sighting| seen.source.covered_to.unwrap_or(Ms::MIN);
-            // A restore may have come just before the loss.
-            after.map(covered).fold(before.max_by_key(|seen| seen.received[0]).map_or(Ms::MIN, covered), Ms::min)
+            before.max_by_key(|seen| seen.received[0]).and_then(|seen| seen.source.covered_to).unwrap_or(Ms::MIN)
         });
         covered.unwrap_or(Ms::MAX)
     }

@@ -72,7 +72,7 @@ fn record(run: &Run, doctor: impl Fn(Ms, &mut Vec<Listed>)) -> Excursions {
         let mut list = list(run, second);
         doctor(second, &mut list);
         let covered = (0..4).map(|depot| (Some(covered_to(depot, second)), Some(covered_to(depot, second))));
-        record.observe(Listing::new(at(second) + 10, 0, covered.collect()), list);
+        record.observe(Listing::new(at(second) + 10, covered.collect()), list);
     }
     let alerted = |it: Listed| (it.id, it.start + 2500 + if it.rule == "warm" { RULES[0].3 } else { RULES[1].3 });
     record.alerts = Some(list(run, 150).into_iter().map(alerted).collect());

@@ -95,37 +95,45 @@ fn rejects_damage_to_covered_readings_that_changes_an_answer_or_passes_for_a_los
     assert_eq!(found_after_damage(reset), [Reset]);
 }
 
-/// The roots are down from 108 s, and at 110 s answer as they did at 105 s.
+/// The roots are down from 108 s to 110 s.
 fn restored() -> Run {
     let mut run = HONEST.clone();
-    run.frames[110] = run.frames[105].clone();
-    run.frames[110].time = at(110);
     run.outages.extend(["r1", "r2", "r3"].map(|root| outage(root, Fault::Restore, 108, 110)));
     run
 }
 
-/// Judges such a run, as if the backup had been asked for just before one second's answers.
-fn found_with_backup(run: &Run, backup: Option<Ms>) -> Vec<Kind> {
+/// Judges such a run, in which no root answers from 108 s until this second.
+fn found_if_silent_until(run: &Run, second: Ms) -> Vec<Kind> {
     found_in_events(run, |events| {
-        let time = |event: &Event| match event {
-            Event::Asking { at, .. } | Event::Received { at, .. } => *at,
-            _ => 0,
-        };
-        events.retain(|event| !(at(108)..at(110)).contains(&time(event)));
-        for (second, event) in backup.into_iter().flat_map(|it| [(it, Event::BackingUp), (110, Event::Restored)]) {
-            events.insert(events.iter().position(|it| time(it) >= at(second)).unwrap(), event);
-        }
+        events.retain(|event| match event {
+            Event::Asking { at: time, .. } | Event::Received { at: time, .. } => !(at(108)..at(second)).contains(time),
+            _ => true,
+        });
     })
 }
 
 #[test]
-fn a_restore_may_take_answers_back_to_its_backup_once_and_no_further() {
-    assert_eq!(found_with_backup(&restored(), Some(106)), []);
-    assert_eq!(found_with_backup(&restored(), Some(107)), [Backward], "further than the backup");
-    assert_eq!(found_with_backup(&restored(), None), [Backward], "with no restore");
+fn a_restore_may_not_take_answers_back() {
     let mut run = restored();
-    run.frames[113].version = 111;
-    assert_eq!(found_with_backup(&run, Some(106)), [Backward], "a second time");
+    assert_eq!(found_if_silent_until(&run, 110), []);
+    run.frames[110] = run.frames[105].clone();
+    run.frames[110].time = at(110);
+    assert_eq!(found_if_silent_until(&run, 110), [Backward]);
+}
+
+#[test]
+fn restored_roots_answer_within_30_s_of_having_most_hubs_and_a_time() {
+    let after_32_s_with = |outages: &[Outage]| {
+        let mut run = restored();
+        run.outages.extend_from_slice(outages);
+        found_if_silent_until(&run, 142)
+    };
+    assert_eq!(found_if_silent_until(&restored(), 139), []);
+    assert_eq!(after_32_s_with(&[]), [Progress]);
+    assert_eq!(after_32_s_with(&[outage("d1", Fault::Cut, 109, 115)]), [Progress]);
+    assert_eq!(after_32_s_with(&[outage("r1", Fault::Clock, 109, 115)]), [Progress]);
+    assert_eq!(after_32_s_with(&["r1", "r2"].map(|root| outage(root, Fault::Clock, 109, 115))), []);
+    assert_eq!(after_32_s_with(&[outage("h1", Fault::Cut, 109, 115)]), []);
 }
 
 #[test]
@@ -133,7 +141,7 @@ fn rejects_a_double_count_a_wrong_value_or_a_stuck_depot_after_a_restore() {
     let after = |doctor: fn(&mut Run)| {
         let mut run = restored();
         doctor(&mut run);
-        found_with_backup(&run, Some(106))
+        found_if_silent_until(&run, 110)
     };
     assert_eq!(after(|run| run.frames[111..].iter_mut().for_each(|frame| frame.sources[0].readings += 4)), [Count]);
     assert_eq!(after(|run| run.rows("openings", LAST..=LAST).take(1).for_each(|row| shift(row, 1.0))), [Bound]);
@@ -152,7 +160,7 @@ fn a_depot_that_was_put_back_to_an_old_copy_is_judged_by_its_whole_log_before_a_
         run.sent[0].losses.push(Loss { at: at(30), batches: 30, copied: 30 });
         run.sent[0].log = Some(log_without(&run.sent[0], usize::MAX..=usize::MAX));
         doctor(&mut run);
-        found_with_backup(&run, Some(106))
+        found_if_silent_until(&run, 110)
     };
     assert_eq!(with(|_| {}), []);
     assert_eq!(with(|run| run.frames[60].sources[0].readings -= 1), [Count]);
@@ -163,7 +171,7 @@ fn restored_roots_may_not_lack_what_was_trimmed() {
     let mut run = restored();
     run.sent[0].trimmed_to = Some(at(106));
     lose(&mut run, 0, 104..=105, 111);
-    assert!(found_with_backup(&run, Some(106)).contains(&Lost));
+    assert!(found_if_silent_until(&run, 110).contains(&Lost));
 }
 
 #[test]

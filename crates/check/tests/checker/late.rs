@@ -28,7 +28,7 @@ fn under(when: &str) -> Excursions {
 
 fn observe(excursions: &mut Excursions, second: Ms, list: Vec<Listed>) {
     let covered = (0..4).map(|depot| (Some(covered_to(depot, second)), Some(covered_to(depot, second))));
-    excursions.observe(Listing::new(at(second) + 10, 0, covered.collect()), list);
+    excursions.observe(Listing::new(at(second) + 10, covered.collect()), list);
 }
 
 /// `doctor` is given the list of each tenth second from 70 s.

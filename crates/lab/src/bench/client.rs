@@ -1,14 +1,11 @@
 //! `nodes.json`, and the HTTP API of the nodes that it lists.
 
 use std::path::{Path, PathBuf};
-use std::sync::{OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use reqwest::{Client, Method, RequestBuilder};
 use serde::Deserialize;
-
-use super::watcher::Watcher;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -20,9 +17,6 @@ pub struct Nodes {
     /// The names of all roots, even when `nodes` is cut down to one machine's.
     #[serde(skip)]
     pub roots: Vec<String>,
-    /// Whatever watches the roots from this process. A restore must take turns with its edits, and tell its observer.
-    #[serde(skip)]
-    pub watcher: OnceLock<Weak<Watcher>>,
     #[serde(skip, default = "client")]
     client: Client,
 }

@@ -253,7 +253,6 @@ impl Admin {
         let Admin { watcher, .. } = self;
         let (path, body) = (format!("/api/v1/queries/{name}"), definition.as_ref().map(Definition::body));
         let method = if body.is_some() { Method::PUT } else { Method::DELETE };
-        let _turn = watcher.turn.lock().await;
         watcher.tell(Event::Changing { name: name.clone() }).await;
         watcher.only.iter().for_each(|only| only.send_modify(|only| only.retain(|other| *other != name)));
         match (self.send(change, method, &path, body.as_ref(), first_root).await, definition) {

@@ -2,11 +2,10 @@
 
 use std::collections::HashMap;
 use std::path::Path;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use axum::body::Bytes;
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
@@ -160,7 +159,7 @@ impl Lister {
         if self.record.rules.is_empty() {
             return Ok(());
         }
-        let (root, restores) = (&watcher.roots[turn % watcher.roots.len()], watcher.restores.load(SeqCst));
+        let root = &watcher.roots[turn % watcher.roots.len()];
         let (before, mut list, mut path) =
             (self.coverage(root).await?, Vec::new(), Some("/api/v1/excursions".to_owned()));
         while let Some(json) = path {
@@ -170,11 +169,10 @@ impl Lister {
             path = page.next.map(|next| format!("/api/v1/excursions?after={next}"));
         }
         let covered = before.into_iter().zip(self.coverage(root).await?).collect();
-        ensure!(watcher.restores.load(SeqCst) == restores, "the roots were restored meanwhile");
         let with_notes =
             |count| list.iter().find(|listed| listed.acknowledgements.len() == count).map(|it| it.id.clone());
         let (unanswered, answered) = (with_notes(0), with_notes(1));
-        block_in_place(|| self.record.observe(Listing::new(now(), restores, covered), list));
+        block_in_place(|| self.record.observe(Listing::new(now(), covered), list));
 
         // A note depends only on the excursion, because a request that got no reply may yet take effect. After the second,
         // the first is sent again.

@@ -19,7 +19,7 @@ use tiertrack_check::{LOG_TIME_SLACK, Ms};
 /// How much is sent again to a depot whose disk was emptied, unless that is everything.
 const RESENT_SECONDS: u32 = 30;
 
-/// What one depot acknowledged. Its feeder holds the lock on it for as long as a batch is in doubt.
+/// What one depot acknowledged. Its feeder holds the lock on it for as long as a batch is in doubt, unless the depot is refusing it.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Feed {
     pub gateway: Gateway,

@@ -12,7 +12,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use tiertrack::workload::generate;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, MutexGuard};
 use tokio::task::block_in_place;
 
 use super::client::Api;
@@ -43,6 +43,10 @@ pub struct Feeder {
     pub feed: Arc<Mutex<Feed>>,
 }
 
+fn is_refusal(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(reqwest::Error::status) == Some(reqwest::StatusCode::SERVICE_UNAVAILABLE)
+}
+
 impl Feeder {
     pub async fn run(self) -> Feeder {
         if let Err(error) = self.send_all().await {
@@ -68,7 +72,7 @@ impl Feeder {
             for _ in 0..if next < last { OLDER_PARTS } else { usize::MAX } {
                 let mut feed = self.feed.lock().await;
                 let Some(part) = feed.gateway.older(&mut rng) else { break };
-                self.send(part, &mut memory, &mut feed, &mut rng).await?;
+                self.send(part, &mut memory, feed, &mut rng).await?;
             }
             if next >= last {
                 return Ok(());
@@ -89,7 +93,7 @@ impl Feeder {
             }
             let (part, step) = (feed.gateway.live(seconds, &mut rng), feed.step);
             feed.named_by.resize(part.seconds.end as usize, step);
-            self.send(part, &mut trace, &mut feed, &mut rng).await?;
+            self.send(part, &mut trace, feed, &mut rng).await?;
         }
     }
 
@@ -97,7 +101,13 @@ impl Feeder {
         &self.workload.fleet.depots[self.depot].name
     }
 
-    async fn send(&self, part: Part, trace: &mut Trace<'_>, feed: &mut Feed, rng: &mut ChaCha8Rng) -> Result<()> {
+    async fn send<'a>(
+        &'a self,
+        part: Part,
+        trace: &mut Trace<'_>,
+        mut feed: MutexGuard<'a, Feed>,
+        rng: &mut ChaCha8Rng,
+    ) -> Result<()> {
         let (fleet, chaos) = (&self.workload.fleet, self.workload.plan.scenario == Scenario::Chaos);
         let of_second = |second: u32| {
             let (own, step) = (trace.readings(second..second + 1).into_iter(), feed.named_by[second as usize]);
@@ -120,8 +130,15 @@ impl Feeder {
 
         let (first_sent, began, mut in_doubt) = (now(), self.clock.elapsed(), false);
         let receipt = loop {
-            match self.attempt(&readings, in_doubt, feed).await {
+            match self.attempt(&readings, in_doubt, &mut feed).await {
                 Ok(receipt) => break receipt,
+                // A depot that doubts its clock refuses until it reaches a root, which may take until a fault is lifted. Its disk
+                // gains nothing meanwhile, so the injector need not wait for it.
+                Err(error) if is_refusal(&error) => {
+                    drop(feed);
+                    self.pause_after(error, self.workload.plan.length()).await?;
+                    feed = self.feed.lock().await;
+                }
                 Err(error) => self.pause_after(error, self.workload.plan.length()).await?,
             }
             in_doubt = true;
@@ -152,7 +169,8 @@ impl Feeder {
             step,
             has_pending: receipt.pending > 0,
         });
-        (feed.step, feed.last_logged_at) = (feed.step.max(step), receipt.through.or(logged_at).or(feed.last_logged_at));
+        feed.step = feed.step.max(step);
+        feed.last_logged_at = receipt.through.or(logged_at).or(feed.last_logged_at);
         Ok(())
     }
 

@@ -44,7 +44,7 @@ const TRIMMED_DEPOTS: usize = 2;
 /// The first depots to be damaged have a history too, so that a flip can meet a sealed segment.
 const DAMAGED_WITH_HISTORY: usize = 4;
 
-/// The first backup comes before the history, so that the restored roots want readings that have been trimmed.
+/// The first backup comes before the history, so that only the vault can tell restored roots of readings that have been trimmed.
 const FIRST_BACKUP: Ms = 1000;
 const BACKUP_AGE: Ms = 60_000;
 

@@ -18,7 +18,7 @@ mod feeder;
 pub(crate) mod firewall;
 mod gates;
 pub(crate) mod gateway;
-pub(crate) mod harsh;
+mod harsh;
 pub mod hosts;
 mod injector;
 pub(crate) mod load;

@@ -21,7 +21,7 @@ pub fn print(fleet: &Fleet, evidence: &Evidence, name: &str) -> Result<()> {
     for it in evidence.outages.iter().filter(|it| it.node == name || fleet.depot(&it.node).is_none()) {
         lines.push((it.from, format!("{:?} of {} until {}", it.fault, it.node, second(it.to))));
     }
-    let state = |it: &Sighting| (it.restores, it.source.hub, it.source.stale, it.source.reset_at);
+    let state = |it: &Sighting| (it.source.hub, it.source.stale, it.source.reset_at);
     for alike in timeline.sightings.chunk_by(|a, b| state(a) == state(b)) {
         let (first, last) = (&alike[0], &alike[alike.len() - 1]);
         let [from, to, reset] =

@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::TryStreamExt;
 use reqwest::Method;
 use tokio::io::AsyncBufReadExt;
-use tokio::sync::{Mutex, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -52,12 +52,8 @@ pub struct Watcher {
     pub(super) clock: Stopwatch,
     /// Streams are dialled again at each change of the queries, so that each reads one known set of them.
     pub(super) queries_changed: watch::Sender<()>,
-    /// Held through each edit of the queries, each backup and each restore, so that their order is known.
-    pub(super) turn: Arc<Mutex<()>>,
     /// The queries to ask for. None means all of them.
     pub(super) only: Option<watch::Sender<BTreeSet<String>>>,
-    /// How many times the roots have been restored.
-    pub(super) restores: AtomicUsize,
     events: mpsc::Sender<Event>,
     clients: AtomicU64,
     stream_bytes: AtomicU64,
@@ -86,18 +82,8 @@ pub async fn watch(
     let queries_changed = watch::Sender::new(());
     let (names, roots) = nodes.of(Role::Root).map(|root| nodes.api(root)).unzip();
     let only = (!only.is_empty()).then(|| watch::Sender::new(only.iter().cloned().collect()));
-    let watcher = Arc::new(Watcher {
-        roots,
-        clock,
-        queries_changed,
-        turn: Arc::default(),
-        only,
-        restores: 0.into(),
-        events,
-        clients: 0.into(),
-        stream_bytes: 0.into(),
-    });
-    nodes.watcher.get_or_init(|| Arc::downgrade(&watcher));
+    let watcher =
+        Arc::new(Watcher { roots, clock, queries_changed, only, events, clients: 0.into(), stream_bytes: 0.into() });
 
     let mut tasks = JoinSet::new();
     for root in 0..watcher.roots.len() {
@@ -125,7 +111,6 @@ pub async fn watch(
 
 impl Watcher {
     pub(super) async fn tell(&self, event: Event) {
-        self.restores.fetch_add(matches!(event, Event::Restored).into(), SeqCst);
         // If the observer has failed, its error is returned when it is joined.
         let _ = self.events.send(event).await;
     }

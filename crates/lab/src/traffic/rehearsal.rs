@@ -2,6 +2,7 @@
 //!
 //! The fleet, the readings, the changes of queries and the times of the faults are those of `bench` with the same seed. But a cut
 //! goes both ways, a depot keeps its disk through any kill, and there are no wrong clocks, clones or archive. No answer is checked.
+//! A restore from a whole vault is a restart of every root.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -24,7 +25,6 @@ use super::node::{Feed, Machine, Node, START, depot_config, now, route};
 use super::tally::Tally;
 use crate::bench::edits::{PAST_BEFORE_RUN, random_edits};
 use crate::bench::gateway::Gateway;
-use crate::bench::harsh::backup_time;
 use crate::bench::plan::{Dice, Scenario};
 use crate::bench::schedule::{Planned, Target};
 use crate::bench::workload::Workload;
@@ -50,7 +50,6 @@ struct World {
     rng: ChaCha8Rng,
     /// When each node that has been killed starts again, and for how long it will then have been down.
     restarts: BTreeMap<usize, (Millis, Millis)>,
-    backup: Option<Vec<u8>>,
     outages: Vec<Outage>,
 }
 
@@ -111,8 +110,8 @@ impl World {
         }
         let room = Arc::new(Mutex::new(ControlRoom::new(state, roots)));
         nodes.extend((0..roots).map(|no| Node::new(&format!("r{no}"), Machine::OneOfRoots(no, room.clone()), false)));
-        let (network, (restarts, backup, outages)) = (Network::new(&nodes, roots), Default::default());
-        Ok(World { workload, nodes, network, room, rng, restarts, backup, outages })
+        let (network, (restarts, outages)) = (Network::new(&nodes, roots), Default::default());
+        Ok(World { workload, nodes, network, room, rng, restarts, outages })
     }
 
     fn room(&self) -> std::sync::MutexGuard<'_, ControlRoom> {
@@ -133,16 +132,12 @@ impl World {
     fn inject(&mut self, at: Millis, is_traced: bool) -> Result<()> {
         for Planned { target, fault, during } in &self.workload.schedule {
             let is_due = |time: Millis| (at..at + LATENCY).contains(&time);
-            if *fault == Fault::Restore && is_due(backup_time(during.start)) {
-                let backup = self.room().state.snapshot();
-                self.backup = Some(backup);
-            }
             if fault.takes_out() && is_due(during.start) {
                 let node = self.number_of(*target);
                 let outage = Outage { node: self.nodes[node].name.clone(), fault: *fault, from: at, to: during.end };
                 is_traced.then(|| println!("{at} {outage:?}"));
                 self.outages.push(outage);
-                self.strike(node, *fault, at, during.end)?;
+                self.strike(node, *fault, at, during.end);
             }
         }
         for (node, (_, down_for)) in Vec::from_iter(self.restarts.extract_if(.., |_, restart| restart.0 <= at)) {
@@ -163,7 +158,7 @@ impl World {
         }
     }
 
-    fn strike(&mut self, node: usize, fault: Fault, at: Millis, until: Millis) -> Result<()> {
+    fn strike(&mut self, node: usize, fault: Fault, at: Millis, until: Millis) {
         match fault {
             Fault::Pause => self.nodes[node].paused_until = until,
             Fault::CutFromRoots => self.network.rootless_until[node] = until,
@@ -176,12 +171,6 @@ impl World {
         if let Some(root) = node.checked_sub(self.network.first_root) {
             self.room().take_away(root, at, if fault.kills() { Millis::MAX } else { until });
         }
-        if let Some(backup) = self.backup.take_if(|_| fault == Fault::Restore) {
-            let mut state = State::restore(&backup)?;
-            state.branch(self.rng.random());
-            self.room().state = state;
-        }
-        Ok(())
     }
 
     fn restart(&mut self, node: usize, at: Millis, down_for: Duration) -> Result<()> {

@@ -272,7 +272,7 @@ impl Injector<'_> {
         None
     }
 
-    /// Holds a depot's feeder between two batches, so that it is known exactly which ones a disk has.
+    /// Holds a depot's feeder between two batches, or after one was refused, so that it is known exactly which ones a disk has.
     async fn hold_feeder(&self, target: Target) -> Result<Option<OwnedMutexGuard<Feed>>> {
         let Target::Depot(depot) = target else { return Ok(None) };
         let feed = tokio::time::timeout(BATCH_WITHIN, self.feeds[&depot].clone().lock_owned()).await;
@@ -432,7 +432,9 @@ impl Injector<'_> {
         if let Some(restore) = books.restores.remove(&id) {
             let failure =
                 (Kind::Ineffective, "nothing shows that the roots were restored and have rolled forward".into());
-            books.check_later(failure, 2 * GRACE, restore.end(listing).await?);
+            // Wrong clocks may keep the roots waiting. The checker knows of those, and judges how soon they answer.
+            let within = (self.plan.length() - self.clock.elapsed()).max(GRACE);
+            books.check_later(failure, within, restore.end(listing)?);
         }
         if fault.kills() { block_in_place(|| self.network.start(node)) } else { Ok(()) }
     }

@@ -1,46 +1,38 @@
 //! Backs the roots up and restores them, with the commands and in the order that `docs/control-room.md` gives.
 //!
 //! A token and an invitation are made just after the backup. The token is in the catalog's history, and the invitation only in the vault.
-//! Both must come back, and the audit log must say that the vault was loaded.
+//! Both must come back, and the audit log must say that the vault was loaded. The vault is whole, so the checker is told only that the roots were down.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use reqwest::Method;
 use serde_json::json;
-use tokio::sync::OwnedMutexGuard;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::bench::client::{Api, Node, Nodes, Role};
-use crate::bench::watcher::Watcher;
-use tiertrack_check::observer::Event;
 
 const INVITED: &str = "invited depot";
 const LOADED: &str = "loaded the vault";
 const RETRY: Duration = Duration::from_millis(300);
-/// Every root has been well for some seconds when a restore begins, so any edit or backup under way is about to end.
-const TURN_WITHIN: Duration = Duration::from_secs(15);
+/// A backup is begun a minute or more before its restore, and this is how much longer it may take.
+const BACKUP_WITHIN: Duration = Duration::from_secs(15);
 
 /// One backup, and then the restore from it.
 pub struct Restore {
     file: PathBuf,
     marker: String,
     roots: Vec<Api>,
-    watcher: Arc<Watcher>,
     backup: JoinHandle<()>,
-    /// Held while the roots are down, so that each edit of the queries comes clearly before the restore or after it.
-    turn: Option<OwnedMutexGuard<()>>,
 }
 
 impl Restore {
     /// Takes the backup in the background, as soon as some root gives one.
     pub fn back_up(nodes: &Nodes, id: usize) -> Result<Restore> {
-        let watcher = nodes.watcher.get().and_then(|watcher| watcher.upgrade());
-        let watcher = watcher.context("roots can be restored only by `bench`, on one machine")?;
+        ensure!(nodes.of(Role::Root).count() == nodes.roots.len(), "roots can be restored only on one machine");
         let first = nodes.of(Role::Root).next().context("there is no root")?;
         let (file, marker) = (first.data.with_added_extension("backup"), format!("made-after-backup-{id}"));
         let roots: Vec<_> = nodes.of(Role::Root).map(|root| nodes.api(root).1).collect();
@@ -53,23 +45,18 @@ impl Restore {
         let commands = nodes.of(Role::Root).map(command).collect();
         let _ = std::fs::remove_file(&file);
         let depot = nodes.of(Role::Depot).next().context("there is no depot")?.name.clone();
-        let backup = tokio::spawn(back_up(commands, roots.clone(), watcher.clone(), marker.clone(), depot));
-        Ok(Restore { file, marker, roots, watcher, backup, turn: None })
+        let backup = tokio::spawn(back_up(commands, roots.clone(), marker.clone(), depot));
+        Ok(Restore { file, marker, roots, backup })
     }
 
     /// Call before the roots are stopped.
     pub async fn begin(&mut self) -> Result<()> {
-        timeout(TURN_WITHIN, &mut self.backup).await.context("no root gave a backup")??;
-        let turn = timeout(TURN_WITHIN, self.watcher.turn.clone().lock_owned()).await;
-        self.turn = Some(turn.context("no root takes a change of the queries")?);
-        Ok(())
+        Ok(timeout(BACKUP_WITHIN, &mut self.backup).await.context("no root gave a backup")??)
     }
 
     /// Fills the empty folder of the first root, before any is started. Returns the proof, which waits for a root to answer.
-    pub async fn end(self, root: &Node) -> Result<impl Future<Output = Result<()>> + use<>> {
+    pub fn end(self, root: &Node) -> Result<impl Future<Output = Result<()>> + use<>> {
         tokio::task::block_in_place(|| restore(root, &self.file))?;
-        self.watcher.tell(Event::Restored).await;
-        self.watcher.queries_changed.send_replace(());
         let Restore { roots, marker, .. } = self;
         Ok(async move {
             ensure!(lists(&roots, "audit", LOADED).await, "the roots have not loaded the vault");
@@ -82,24 +69,15 @@ impl Restore {
     }
 }
 
-async fn back_up(
-    mut commands: Vec<tokio::process::Command>,
-    roots: Vec<Api>,
-    watcher: Arc<Watcher>,
-    marker: String,
-    depot: String,
-) {
-    let turn = watcher.turn.lock().await;
-    watcher.tell(Event::BackingUp).await;
+async fn back_up(mut commands: Vec<tokio::process::Command>, roots: Vec<Api>, marker: String, depot: String) {
     for root in (0..roots.len()).cycle() {
-        if let Ok(Ok(output)) = timeout(TURN_WITHIN / 3, commands[root].output()).await
+        if let Ok(Ok(output)) = timeout(BACKUP_WITHIN / 3, commands[root].output()).await
             && output.status.success()
         {
             break;
         }
         sleep(RETRY).await;
     }
-    drop(turn);
     let token = ("/api/v1/tokens", json!({"name": marker, "role": "view"}), "tokens", format!("\"{marker}\""));
     for (path, body, list, text) in [token, ("/api/v1/invitations", json!({"depot": depot}), "audit", INVITED.into())] {
         for root in roots.iter().cycle() {
