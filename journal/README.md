@@ -105,7 +105,9 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 
 **Roots and their disks**
 - [Upgrading a root's folder from 0.4.0](replaying-a-log-of-0.4.md)
-- [Restored roots wait](restores-wait.md)
+- [The vault](vault.md)
+- [Epochs](epochs.md)
+- [Restored roots wait](restores-wait.md), which those two replace
 - [Histories that have parted are merged](merging-histories.md)
 - [The roots sign what goes down](roots-sign-what-goes-down.md)
 - [Can the roots check a hub against its depots?](checking-a-hubs-sums.md)

@@ -1,6 +1,6 @@
 # A maintenance that a page rests on can be dropped, so that its note stops the page
 
-It is [open](../../docs/known-issues/wrong/a-maintenance-that-a-page-rests-on-can-be-dropped.md). No fix has been built.
+It was closed by [the vault](../vault.md): a whole one loses nothing, and any other restore is [an epoch](../epochs.md), which promises less.
 
 **Found** by reading the code of [the fix for 1,000 windows](dropped-maintenance-let-its-note-stop-a-page.md), which leaves it.
 

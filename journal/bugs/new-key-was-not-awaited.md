@@ -21,4 +21,4 @@ Otherwise it is awaited until it is given up. A depot's new key is at the hub th
 
 **Tests.** `nodes_that_were_given_new_keys_are_awaited_unless_those_are_revoked_too`, and those beside it.
 
-**[What is left](../../docs/known-issues/lost-or-doubled/a-lone-root-with-an-old-history-does-not-await-a-hub-that-has-a-new-key.md).** A review of merged histories found by the code that the hub is then still excused. `known_issue_a_lone_root_with_an_old_copy_of_its_own_history_does_not_await_a_hub_with_a_new_key` shows that, and does not go on to a reading. No fix has been tried.
+**What is left.** A review of merged histories found by the code that the hub is then still excused. `known_issue_a_lone_root_with_an_old_copy_of_its_own_history_does_not_await_a_hub_with_a_new_key` shows that, and does not go on to a reading. No fix has been tried. That was closed by [the vault](../vault.md): a whole one loses nothing, and any other restore is [an epoch](../epochs.md), which promises less.

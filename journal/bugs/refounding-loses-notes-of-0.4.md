@@ -1,6 +1,6 @@
 # A new founding loses the notes, maintenances and cuts that were made under 0.4.0
 
-It is [open](../../docs/known-issues/lost-or-doubled/a-new-founding-loses-notes-that-were-made-under-0.4.0.md), and no fix has been tried.
+It was closed by [the vault](../vault.md): a whole one loses nothing, and any other restore is [an epoch](../epochs.md), which promises less.
 
 **Found by** an outside test of upgrades, on real processes.
 

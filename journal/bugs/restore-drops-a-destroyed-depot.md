@@ -1,6 +1,6 @@
 # A restore drops a destroyed depot's readings, though hubs and the archive have them
 
-It is [open](../../docs/known-issues/lost-or-doubled/a-restore-drops-a-destroyed-depots-readings-though-hubs-have-them.md). The stretch is now [listed as `lost`](closing-an-awaited-depot-rewrites-its-past.md), but no way to count it has been tried.
+It was closed by [the vault](../vault.md): a whole one loses nothing, and any other restore is [an epoch](../epochs.md), which promises less.
 
 **Found by** an outside test of restores.
 

@@ -6,7 +6,7 @@
 
 **Cause.** It was by design. Only a migration from a folder waited for depots.
 
-**Fix.** A restore [uses the same wait](../restores-wait.md). [One case is left](../../docs/known-issues/wrong/a-restore-moves-back-the-coverage-of-a-lost-disk-whose-log-was-ahead.md), which the simulator's new judge found at once.
+**Fix.** A restore [uses the same wait](../restores-wait.md). One case is left, which the simulator's new judge found at once. That was closed by [the vault](../vault.md): a whole one loses nothing, and any other restore is [an epoch](../epochs.md), which promises less.
 The hubs know that lost cursor, but waiting for it would mean no answers for as long as the log was ahead.
 
 **Tests.** `answers_alone_wait_for_a_depot_that_is_away_until_an_operator_lets_its_coverage_go_back`, and `judge_coverage` in every seed.

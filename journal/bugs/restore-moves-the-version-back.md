@@ -1,6 +1,6 @@
 # A restore moves `version` back
 
-It is [open](../../docs/known-issues/wrong/a-restore-moves-the-version-back.md), and no fix has been tried.
+It was closed by [the vault](../vault.md): a whole one loses nothing, and any other restore is [an epoch](../epochs.md), which promises less.
 
 **Found by** the outside check, with seed 8102: it fell from 779 to 686. The guide to backups has always said so, but the third promise makes no such exception, and the judge holds to the promise.
 

@@ -1,6 +1,6 @@
 # A restore pages again after an edit of a rule's severity
 
-It is [open](../../docs/known-issues/wrong/a-restore-pages-again-if-a-severity-has-been-edited.md). No fix has been built.
+It was closed by [the vault](../vault.md): a whole one loses nothing, and any other restore is [an epoch](../epochs.md), which promises less.
 
 **Found by** an outside test of restores, with a real Alertmanager.
 

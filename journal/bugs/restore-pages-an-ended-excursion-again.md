@@ -1,6 +1,6 @@
 # A restore pages again for an excursion that is over
 
-It is [open](../../docs/known-issues/wrong/a-restore-pages-again-for-excursions-that-are-over.md). No fix has been built.
+It was closed by [the vault](../vault.md): a whole one loses nothing, and any other restore is [an epoch](../epochs.md), which promises less.
 
 **Found by** an outside test of restores, with a real Alertmanager.
 

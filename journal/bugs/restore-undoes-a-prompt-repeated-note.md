@@ -1,6 +1,6 @@
 # A restore undoes a note that is repeated just after a maintenance
 
-It is [open](../../docs/known-issues/wrong/a-restore-undoes-a-note-that-is-repeated-just-after-a-maintenance.md). No fix has been built.
+It was closed by [the vault](../vault.md): a whole one loses nothing, and any other restore is [an epoch](../epochs.md), which promises less.
 
 **Found by** [a review](../runs/review-of-alarms.md) on real processes, with a real Alertmanager.
 

@@ -1,6 +1,6 @@
 # Restored roots keep to their backup's traffic limit
 
-It is [open](../../docs/known-issues/stuck-or-late/restored-roots-keep-to-their-backups-limit-until-they-have-the-history.md), and no fix has been tried.
+It was closed by [the vault](../vault.md): a whole one loses nothing, and any other restore is [an epoch](../epochs.md), which promises less.
 
 **Found by** the simulator, in seed 848579. A minute was 2 bytes over.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `Act::Revived` makes a version of the catalog, so it conflicts with every change in the hub's fork.
 
-**Not fixed.** It is a [known issue](../../docs/known-issues/lost-or-doubled/a-revival-keeps-out-the-changes-of-a-hub-that-was-given-up.md). Three fixes were weighed by reading the code, and none was built:
+**Not fixed.** It is a known issue. Three fixes were weighed by reading the code, and none was built: That was closed by [the vault](../vault.md): a whole one loses nothing, and any other restore is [an epoch](../epochs.md), which promises less.
 
 - Let it conflict with nothing. Both entries have one version, and `replay` asserts that a change keeps its own, so every root would panic. Depots' cursors and logs name those versions too.
 - Drop the roots' revival and make it again after the merge. Their history is never cut back, and depots have already reported under that version.

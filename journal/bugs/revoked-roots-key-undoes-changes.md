@@ -11,5 +11,5 @@ The hubs' changes are then kept by copying a hub's `history`, as they are if the
 
 **Test.** `a_key_that_may_have_signed_what_an_awaited_hub_holds_is_not_revoked_yet`.
 
-**[What is left](../../docs/known-issues/lost-or-doubled/roots-that-are-founded-anew-take-no-changes-once-the-old-key-is-revoked.md).** On real processes, new roots that had revoked the old key waited for both hubs, and lacked a rule and a relabel after the hubs were given up.
+**What is left.** On real processes, new roots that had revoked the old key waited for both hubs, and lacked a rule and a relabel after the hubs were given up. That was closed by [the vault](../vault.md): a whole one loses nothing, and any other restore is [an epoch](../epochs.md), which promises less.
 `known_issue_roots_that_are_founded_anew_take_no_change_from_hubs_once_the_old_key_is_revoked` shows the refusal. No fix has been tried: such blocks look just like a thief's.

@@ -2,7 +2,7 @@
 
 It is [open](../../docs/known-issues/stuck-or-late/a-fleet-that-has-shrunk-to-one-hub-can-pass-the-limit-under-repeated-faults.md), and no fix has been tried.
 
-**Found by** the controls of a case that was meant to show [restored roots keeping their backup's limit](../../docs/known-issues/stuck-or-late/restored-roots-keep-to-their-backups-limit-until-they-have-the-history.md). They failed too.
+**Found by** the controls of a case that was meant to show restored roots keeping their backup's limit. They failed too.
 
 **How it showed.** Two hubs of three were retired, with all depots but one. A minute then passed its 28,800 bytes after 12 breaks of the last hub's links, or after 14 with the retired hubs stopped.
 A fleet that only ever had one hub, and had retired a depot, passed it too within a minute of them. So did restores every 7 to 10 s, from a backup of the shrunken fleet. Each run ended at its first excess, so the greatest is not known.

@@ -1,6 +1,6 @@
 # A depot that never ran is `lost` from 1970
 
-It is [open](../../docs/known-issues/wrong/a-depot-that-never-ran-is-listed-as-lost-after-a-restore.md).
+It was closed by [the vault](../vault.md): a whole one loses nothing, and any other restore is [an epoch](../epochs.md), which promises less.
 
 **Found by** [a review of merged histories](../runs/review-of-merged-histories.md), which has the steps.
 

@@ -39,7 +39,7 @@ Older backups are drawn with lost disks again (`SwapRootBackups`), which found n
 
 | The issue that had gone with no fix shown | What was true | Test |
 |---|---|---|
-| A mapping that is applied before any depot is back | It is refused | `applying_that_folder_before_any_depot_is_back_is_refused_and_not_taken_for_no_change` |
+| A mapping that is applied before any depot is back | It is refused | `applying_that_folder_before_any_depot_is_back_is_not_taken_for_no_change`, since 0.6 |
 | Four about a backup of 0.2.0 | Their depots are held, and the guide's steps lose nothing. The guide lacked one step | `depots_that_a_backup_of_an_earlier_release_cannot_account_for_are_held_and_lose_nothing` |
 | A retired sensor's queue | **It was still lost.** Now it counts | `a_reading_that_was_queued_before_its_sensor_was_retired_counts` |
 | A percentile under an old image's labels | It comes out right | `a_percentile_that_came_after_a_relabel_has_what_an_old_image_logs_under_the_old_labels` |

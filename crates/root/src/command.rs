@@ -79,15 +79,17 @@ pub enum Command {
         is_last: bool,
         bytes: std::sync::Arc<[u8]>,
     },
-    /// From a root's file of the catalog's history: the blocks that [`crate::State::lacks`].
+    /// In a log of release 0.5.0: blocks from a root's file of the catalog's history.
     HistoryOf(Head, Vec<Block>),
-    /// One of so many `roots` has given all that can be taken of its file.
+    /// One of so many `roots` has had made again all that its file revokes.
     HistoryShown {
         root: String,
         file: super::Testimony,
         roots: usize,
     },
     Vault(crate::vault::VaultStep),
+    /// A root's file of the catalog's history has entries that the state lacks.
+    LongerHistory(Head),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -196,7 +198,7 @@ pub enum Change {
     },
     /// What a root knows to have been revoked, though the history lacks it.
     RevokeAgain(Revocations),
-    /// Answer at once, though depots have yet to send again what had been covered before a migration.
+    /// Accepts an epoch. After a migration, answers at once though depots have yet to send again what had been covered.
     CallItARestore,
     /// A [`Change::Maintain`] in a log of release 0.4.0, whose hubs have a history without it.
     Maintenance(crate::Maintenance),

@@ -14,6 +14,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::clock::DRIFT;
+use tiertrack_protocol::history::History;
 use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::ROOT_TO_LEADER_HEARTBEAT;
@@ -105,6 +106,8 @@ pub struct ControlRoom {
     journal: Vec<Vec<u8>>,
     pub shift: Shift,
     pub vault: Option<Vault>,
+    /// What the next root to be restored has, if that is not the lost roots' own history.
+    pub next_file: Option<History>,
 }
 
 impl ControlRoom {
@@ -130,6 +133,7 @@ impl ControlRoom {
             snapshot,
             journal,
             vault: None,
+            next_file: None,
         }
     }
 
@@ -266,6 +270,18 @@ impl ControlRoom {
         self.propose(at, Command::Admin { who: "operator".to_owned(), time: 0, change }, None);
     }
 
+    /// An operator runs `tiertrack migrate --call-it-a-restore`, if that is called for.
+    pub fn accept_any_epoch(&mut self, at: Instant) {
+        let is_asked = self.unapplied().any(|it| matches!(it, Command::Admin { change: Change::CallItARestore, .. }));
+        if self.state.awaits_an_operator() && self.leader.is_some() && !is_asked {
+            self.propose(
+                at,
+                Command::Admin { who: "operator".to_owned(), time: 0, change: Change::CallItARestore },
+                None,
+            );
+        }
+    }
+
     /// Call only if it [`ControlRoom::takes_changes`].
     pub fn administer(&mut self, at: Instant, change: Command, edit: Option<Edit>) {
         self.propose(at, change, edit);
@@ -377,12 +393,18 @@ impl ControlRoom {
         self.shift.check(&self.state)
     }
 
-    /// Call while no root is running. A state that has just been founded needs no `restore_id`.
-    pub fn restore(&mut self, backup: &[u8], restore_id: Option<u64>) -> Result<()> {
+    /// What a restored root finds beside its keys.
+    pub fn file(&mut self) -> History {
+        self.next_file.take().unwrap_or_else(|| self.state.history().clone())
+    }
+
+    /// Call while no root is running. With a `restore_id` it begins an epoch. A state that has just been founded needs none.
+    pub fn restore(&mut self, at: Instant, backup: &[u8], restore_id: Option<u64>) -> Result<()> {
+        let (file, time) = (self.file(), super::clock::EPOCH + at);
         (self.state, self.reader) = (State::restore(backup)?, Reader::default());
-        if let Some(id) = restore_id {
-            self.state.branch(id);
-            self.state.await_reports();
+        restore_id.into_iter().for_each(|id| self.state.branch(id));
+        if self.state.roll_forward(&file) || restore_id.is_some() {
+            self.state.declare_epoch(time, "the roots have been restored");
         }
         (self.snapshot, self.journal, self.proposed) = (self.state.snapshot(), Vec::new(), VecDeque::new());
         self.shift.restored(&self.state)

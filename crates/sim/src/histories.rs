@@ -1,6 +1,7 @@
 //! Judges the catalog's history: that it gives the catalog, that a version names one change, and that hubs have it before depots do.
 //!
-//! The roots here keep no copy beside their keys, so restored ones have only the hubs to go by.
+//! It also judges that no epoch begins in silence: coverage goes back only while the roots await an operator, and a hub loses no entry
+//! unless an operator has given it up.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,8 +23,6 @@ pub struct Histories {
     pub at_hubs: BTreeMap<usize, History>,
     /// The roots' history, when it was last judged.
     judged: Head,
-    /// The same, if they awaited no hub then.
-    gathered: Option<Head>,
     /// For each version that any hub has kept, a history that ends with it, and the entry that made it.
     kept: BTreeMap<Version, (Head, Vec<u8>)>,
     /// The retired depots that were reporting again, at the last command.
@@ -32,6 +31,8 @@ pub struct Histories {
     answered: BTreeMap<(Option<Time>, u64, String), Answered>,
     /// Every copy of some change may be gone, or has been given up on.
     pub may_be_lost: bool,
+    /// Otherwise each epoch is accepted at once.
+    pub has_no_operator: bool,
 }
 
 impl Histories {
@@ -41,8 +42,8 @@ impl Histories {
         if saved.blocks().last() == history.blocks().last() {
             return Ok(());
         }
-        saved.clone_from(history);
-        // A founding that is given up for an earlier one has had no change.
+        let before = head_of(std::mem::replace(saved, history.clone()).whole());
+        ensure!(self.may_be_lost || history.has(before), "a hub's history has been replaced: h{hub}");
         for (version, (head, change)) in versions(history).into_iter().filter(|it| it.0 > 0) {
             let known = self.kept.insert(version, (head, change.clone())).filter(|_| !self.may_be_lost);
             ensure!(
@@ -53,6 +54,12 @@ impl Histories {
         Ok(())
     }
 
+    /// For the one restore that no node in reach can tell from a whole one.
+    #[cfg(test)]
+    pub fn forget_answers(&mut self) {
+        self.answered.clear();
+    }
+
     /// The last version that any hub has kept.
     pub fn last_kept(&self) -> Version {
         self.kept.keys().next_back().copied().unwrap_or(0)
@@ -61,7 +68,10 @@ impl Histories {
     /// A disk that was lost while its log was ahead has left a cursor that no other reaches for a while. That is a known issue, so the
     /// coverage that an earlier process gave counts only up to when it was answered.
     fn judge_coverage(&mut self, state: &State, now: Time) -> Result<()> {
-        for (id, depot) in (0..).zip(&state.catalog().depots).filter(|_| !state.is_catching_up()) {
+        if state.awaits_an_operator() {
+            self.answered.clear();
+        }
+        for (id, depot) in (0..).zip(&state.catalog().depots).filter(|_| !state.withholds_answers()) {
             let Cursor { time, log, .. } = state.cursor(id);
             let before =
                 self.answered.insert((state.founded_at(), self.judged.first, depot.name.clone()), (time, now, log));
@@ -72,29 +82,7 @@ impl Histories {
         Ok(())
     }
 
-    /// Roots that await no hub have the last change that any hub has had, and every entry that their hubs have now.
-    fn judge_gathering(&self, state: &State) -> Result<()> {
-        let own = state.history();
-        let differs = |head: Head| head.first == own.head().first && !own.has(head);
-        if let Some((version, (_, change))) = self.kept.last_key_value().filter(|it| differs(it.1.0)) {
-            let has_it = versions(own).get(version).is_some_and(|it| it.1 == *change);
-            ensure!(has_it, "a restore has undone a change that a hub holds: {version}");
-        }
-        let is_working = |hub: usize| state.catalog().hubs.get(hub).is_some_and(|it| !it.retired);
-        for (hub, other) in self.at_hubs.iter().filter(|it| is_working(*it.0) && differs(it.1.head())) {
-            let known = BTreeSet::from_iter(own.changes().flatten().map(deed));
-            let lost = other.changes().flatten().find(|it| !known.contains(&deed(it.clone())));
-            ensure!(lost.is_none(), "a restore has dropped an entry that a hub holds: h{hub} {lost:?}");
-        }
-        Ok(())
-    }
-
     fn judge(&mut self, state: &State) -> Result<()> {
-        let gathered = (!self.may_be_lost && state.awaited_hubs().next().is_none()).then(|| state.history().head());
-        if std::mem::replace(&mut self.gathered, gathered) != gathered && gathered.is_some() {
-            self.judge_gathering(state)?;
-        }
-
         let head = head_of(state.history().whole());
         if std::mem::replace(&mut self.judged, head) == head {
             return Ok(());
@@ -125,11 +113,6 @@ fn deed(entry: Entry) -> Vec<u8> {
     postcard::to_stdvec(&Entry { version: 0, ..entry }).expect("an entry can be serialised")
 }
 
-/// Whether two histories have given one version to different changes.
-pub fn conflict(one: &History, other: &History) -> bool {
-    versions(one).into_values().zip(versions(other).into_values()).any(|(one, other)| one.1 != other.1)
-}
-
 /// Each version in a history, with the start of that history that made it, and its last entry.
 fn versions(history: &History) -> BTreeMap<Version, (Head, Vec<u8>)> {
     let ends =
@@ -157,6 +140,10 @@ impl World {
         }
         self.histories.in_arrears = in_arrears;
         self.histories.judge(&self.control.state)?;
-        self.histories.judge_coverage(&self.control.state, EPOCH + self.now)
+        self.histories.judge_coverage(&self.control.state, EPOCH + self.now)?;
+        if !self.histories.has_no_operator {
+            self.control.accept_any_epoch(self.now);
+        }
+        Ok(())
     }
 }

@@ -1,5 +1,7 @@
 //! Fleets that change while the roots go back to any earlier backup, or start anew, again and again.
 //!
+//! Two in three have a vault, which may fail just before the roots do. The restored root has its own file of the history.
+//!
 //! These worlds have a checker of their own, which knows only what each depot acknowledged and under which labels. Every covered reading
 //! must count under just those, in windows, in `latest` and in excursions, and nothing may be listed as lost. Each ends with one more
 //! restore, which must lead back to the same catalog, settled rows and excursion ids.
@@ -15,6 +17,7 @@ use tiertrack_root::{Change, Command, State};
 
 use super::action::Action;
 use super::clock::EPOCH;
+use super::control::VaultFault;
 use super::excursions::Rule;
 use super::net::Host;
 use super::pick;
@@ -106,8 +109,13 @@ pub struct Rewinds {
 pub fn run_seed(seed: u64, trace: bool) -> Option<Result<u64>> {
     let rng = &mut Rng::with_seed(seed ^ 0x2e71_2d50);
     (rng.u32(0..8) == 0).then(|| {
-        let mut rewinds = Rewinds::new(seed, trace)?;
+        let vault = pick(rng, &[None, Some(20), Some(100)]);
+        let mut rewinds = Rewinds::with_vault(seed, trace, vault)?;
         for _ in 0..rng.u32(4..24) {
+            if vault.is_some() && rng.u32(0..4) == 0 {
+                let fault = pick(rng, &[VaultFault::Down, VaultFault::Ungrateful, VaultFault::Hung, VaultFault::Well]);
+                rewinds.after(Step::Fault(Action::SetVault { fault }), pick(rng, &[0, 300, 3000]))?;
+            }
             let step = draw(rng);
             rewinds.after(step, pick(rng, &[0, 300, 3000, 8000, 15_000]))?;
         }
@@ -159,12 +167,17 @@ fn draw(rng: &mut Rng) -> Step {
 }
 
 impl Rewinds {
+    #[cfg(test)]
     pub fn new(seed: u64, trace: bool) -> Result<Rewinds> {
-        let mut rewinds = Rewinds::unfed(seed, trace, &[Column::Kind, Column::Region], false)?;
+        Rewinds::with_vault(seed, trace, None)
+    }
+
+    pub fn with_vault(seed: u64, trace: bool, vault: Option<Millis>) -> Result<Rewinds> {
+        let mut rewinds = Rewinds::unfed(seed, trace, vault)?;
         rewinds.run_for(10_000).map(|()| rewinds)
     }
 
-    fn unfed(seed: u64, trace: bool, windows_by: &[Column], has_archive: bool) -> Result<Rewinds> {
+    fn unfed(seed: u64, trace: bool, vault: Option<Millis>) -> Result<Rewinds> {
         let question = |aggregate, every, group_by: &[Column]| {
             let (group_by, bound) = (group_by.to_vec(), Bound::Absolute(0.0));
             Question { aggregate, every, group_by, bound, ..Plan::history_question() }
@@ -173,13 +186,13 @@ impl Rewinds {
             ("count", question(Aggregate::Count, None, &[Column::Depot, Column::Sensor])),
             ("latest", question(Aggregate::Sum, None, &[Column::Kind, Column::Region])),
             ("top", question(Aggregate::Max, None, &[Column::Kind, Column::Region])),
-            ("windows", question(Aggregate::Sum, Some(WINDOW), windows_by)),
+            ("windows", question(Aggregate::Sum, Some(WINDOW), &[Column::Kind, Column::Region])),
         ];
         let parts = [Condition::Is(Column::Kind, KINDS[0]), Condition::Value(std::cmp::Ordering::Greater, 4)];
         let rules = [("hot".to_owned(), Rule { condition: Condition::And(parts.into()), held_for: HELD_FOR })].into();
         let plan = Plan::quiet(&[2, 1], 2, questions.map(|(name, it)| (name.to_owned(), it)).into());
         let mut rng = Rng::with_seed(seed);
-        let plan = Plan { seed, rules, has_archive, roots: pick(&mut rng, &[1, 3]), ..plan };
+        let plan = Plan { seed, rules, vault, roots: pick(&mut rng, &[1, 3]), ..plan };
         let (fleet, mut world) = (plan.roster.fleet(), World::new(plan, trace)?);
         (world.feeding, world.has_own_checker) = (false, true);
         let (applied, versions) = (fleet.clone(), vec![(0, fleet.clone())]);
@@ -219,9 +232,6 @@ impl Rewinds {
             }
             Step::Restore(age) => {
                 let Backup { snapshot, versions } = self.backups[self.backups.len().saturating_sub(age + 1)].clone();
-                if self.has_parted_from_a_hub(&snapshot)? {
-                    return self.run_for(millis);
-                }
                 // It brings back any change that only it has.
                 self.versions.extend(versions.into_iter().skip(self.versions.len()));
                 self.restore(snapshot, true)?
@@ -244,15 +254,6 @@ impl Rewinds {
             change => self.apply(changed(self.fleet.clone(), change))?,
         }
         self.run_for(millis)
-    }
-
-    /// Whether a backup has a change of the catalog that reached no hub, and hubs have been given another with its version. Only an
-    /// operator can choose between those, and these worlds have none unless they say so.
-    fn has_parted_from_a_hub(&self, backup: &[u8]) -> Result<bool> {
-        let (state, histories) = (State::restore(backup)?, &self.world.histories);
-        let (own, mut kept) =
-            (state.history(), histories.at_hubs.values().filter(|it| it.head().first == self.founding));
-        Ok(!histories.may_be_lost && kept.any(|other| crate::histories::conflict(own, other)))
     }
 
     fn is_first_founding(&self) -> bool {
@@ -296,10 +297,7 @@ impl Rewinds {
     }
 
     pub fn restore(&mut self, snapshot: Vec<u8>, is_backup: bool) -> Result<()> {
-        let mut roots = (0..self.world.plan.roots).map(Node::Root);
-        roots.clone().for_each(|root| self.world.stop(root, Host::Dead));
-        self.world.control.restore(&snapshot, is_backup.then(|| self.rng.u64(1..)))?;
-        roots.try_for_each(|root| self.world.start(root))
+        self.world.restore_roots_from(&snapshot, is_backup.then(|| self.rng.u64(1..)))
     }
 
     #[cfg(test)]

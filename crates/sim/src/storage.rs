@@ -170,14 +170,14 @@ impl World {
             return Ok(());
         }
         let (roots, version) = ((0..self.plan.roots).map(Node::Root), self.control.state.version());
+        let has_later_commands = tiertrack_root::State::restore(&snapshot)?.version() < version;
         // Other faults may have kept them from ever working.
         let were_working = self.control.leader.is_some();
         roots.clone().for_each(|root| self.stop(root, Host::Dead));
         self.survey_paths();
         self.control.vault.iter_mut().for_each(Vault::replace);
-        self.control.restore(&snapshot, Some(self.rng.u64(1..)))?;
-        let is_in_vain =
-            self.control.state.version() >= version && self.oracle.truths.iter().all(|it| it.covered_to < 0);
+        self.control.restore(self.now, &snapshot, Some(self.rng.u64(1..)))?;
+        let is_in_vain = !has_later_commands && self.oracle.truths.iter().all(|it| it.covered_to < 0);
         ensure!(
             !is_in_vain || !were_working || self.oracle.truths[0].events.roots_were_restored,
             "a fault had no effect: the roots had nothing to forget"

@@ -10,6 +10,7 @@ use tiertrack_root::State;
 use tiertrack_root::vault::{Heir, Standing};
 
 use super::action::Action;
+use super::control::ControlRoom;
 use super::control::VaultFault::{self, Down, Hung, Slow, Slower, Ungrateful, Well};
 use super::net::Host;
 use super::pick;
@@ -53,6 +54,15 @@ impl World {
         }
     }
 
+    /// Gives running roots a vault, and waits until that is whole.
+    #[cfg(test)]
+    pub fn add_vault(&mut self) {
+        self.lose_leader();
+        (self.control.vault, self.control.shift.is_away) = (Some(super::control::Vault::new(0, 100)), true);
+        self.run_for(8000).unwrap();
+        assert!(self.has_a_whole_vault());
+    }
+
     /// Whether the vault has all that has counted, by the roots' own word.
     pub fn has_a_whole_vault(&self) -> bool {
         let is_leaving = self.control.is_about_to_leave_the_vault();
@@ -61,27 +71,58 @@ impl World {
             && !is_leaving
     }
 
-    /// Destroys every root, and restores a backup or founds them anew. Their first leader will read the vault.
+    /// Destroys every root, and restores a backup or founds them anew. Their first leader will read the vault, which is whole.
     pub fn lose_roots(&mut self, backup: Option<&[u8]>) -> Result<()> {
         let mut state = backup.map(State::restore).transpose()?.unwrap_or_default();
         backup.inspect(|_| state.branch(1));
+        let heir = Heir::of(&state).with_file(self.control.file());
+        self.while_roots_are_down(|world| {
+            world.control.vault.iter_mut().zip([heir]).for_each(|(vault, heir)| vault.restored = Some((heir, true)));
+            Ok(())
+        })
+    }
+
+    /// The same whatever the vault has, if there is one. Only a world with its own checker can follow that.
+    pub fn restore_roots_from(&mut self, snapshot: &[u8], restore_id: Option<u64>) -> Result<()> {
+        if self.has_a_whole_vault()
+            && self.control.vault.as_ref().is_some_and(|it| it.restored.as_ref().is_none_or(|it| it.1))
+        {
+            return self.lose_roots(restore_id.and(Some(snapshot)));
+        }
+        self.while_roots_are_down(|World { control, now, .. }| {
+            let file = control.file();
+            control.next_file = Some(file.clone());
+            control.restore(*now, snapshot, restore_id)?;
+            // Roots that are to be founded anew read the vault first.
+            let heir =
+                restore_id.map_or_else(|| Heir::of(&State::default()), |_| Heir::of(&control.state)).with_file(file);
+            control.vault.iter_mut().zip([heir]).for_each(|(vault, heir)| vault.restored = Some((heir, false)));
+            Ok(())
+        })
+    }
+
+    fn while_roots_are_down(&mut self, work: impl FnOnce(&mut World) -> Result<()>) -> Result<()> {
         let mut roots = (0..self.plan.roots).map(Node::Root);
         roots.clone().for_each(|root| self.stop(root, Host::Dead));
         self.survey_paths();
-        self.control.vault.iter_mut().for_each(|vault| vault.restored = Some(Heir::of(&state)));
+        work(self)?;
         roots.try_for_each(|root| self.start(root))
     }
 
     /// Call before an election. Returns whether that can go ahead.
     pub fn read_the_vault(&mut self) -> Result<bool> {
-        match &self.control.vault {
-            Some(vault) if vault.restored.is_some() && vault.fault == Down => Ok(false),
-            Some(vault) if vault.restored.is_some() => {
+        let Some(vault) = &self.control.vault else { return Ok(true) };
+        match vault.restored {
+            None => Ok(true),
+            Some(_) if vault.fault == Down => Ok(false),
+            Some((_, false)) => self.control.load_the_vault(self.now).map(|_| true),
+            Some((_, true)) => {
                 let has_followed = self.control.follow_the_vault(self.now)?;
-                ensure!(!has_followed || self.control.load_the_vault(self.now)?, "a whole vault was not loaded");
+                let is_whole = |control: &ControlRoom| control.state.is_resuming();
+                let is_loaded = !has_followed || self.control.load_the_vault(self.now)? && is_whole(&self.control);
+                ensure!(is_loaded, "a whole vault was not loaded");
                 Ok(has_followed)
             }
-            _ => Ok(true),
         }
     }
 

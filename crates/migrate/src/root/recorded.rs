@@ -66,6 +66,6 @@ fn the_recorded_logs_have_something_of_each_kind_to_compare() {
 }
 
 #[test]
-fn roots_of_release_0_5_that_were_waiting_after_a_restore_still_give_no_answer() {
-    assert!(replayed_and_recorded(&logs().join("0.5.0/waiting")).iter().all(State::is_catching_up));
+fn roots_of_release_0_5_that_were_waiting_after_a_restore_begin_an_epoch() {
+    assert!(replayed_and_recorded(&logs().join("0.5.0/waiting")).iter().all(State::awaits_an_operator));
 }

@@ -15,6 +15,7 @@ mod note;
 mod notes;
 mod numbers;
 mod previous;
+mod restores;
 mod retirements;
 mod since_0_4;
 mod since_0_5;
@@ -53,6 +54,7 @@ pub const ALL: &[(Release, Steps)] = &[
     (Release::V0_5, retirements::STEPS),
     (Release::V0_5, previous::STEPS),
     (Release::V0_5, notes::STEPS),
+    (Release::V0_5, restores::STEPS),
     (Release::V0_5, since_0_5::STEPS),
     (Release::V0_5, fleet_history::STEPS),
 ];

@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
     Catalog, Coverage, DepotId, Edition, FleetDiff, FleetEdit, HubId, Millis, Problems, QueryText, RuleId, RuleText,
@@ -13,7 +12,6 @@ use tiertrack_query::{
 
 use crate::maintenance::Maintenance;
 use crate::notes::DepotNote;
-use crate::signing::Hash;
 use crate::{CoveredRelease, Token, TokenHash};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,7 +106,7 @@ pub enum Act {
         fleet: Version,
         at: Time,
     },
-    /// A hub or depot has been heard under another key. Restored roots await it, though the key that their backup knows is revoked.
+    /// A hub or depot has been heard under another key. Only release 0.5.0 made it.
     NewKey {
         node: KeyHolder,
         serial_tag: u64,
@@ -212,31 +210,6 @@ impl Act {
         }
     }
 
-    /// Whether one history cannot have both, if each was made in ignorance of the other.
-    pub fn conflicts_with(&self, other: &Act) -> bool {
-        match (self, other) {
-            (
-                Act::CreateToken { name, .. },
-                Act::CreateToken { name: same, .. } | Act::RevokeToken { name: same, .. },
-            )
-            | (Act::RevokeToken { name, .. }, Act::CreateToken { name: same, .. }) => name == same,
-            _ => self.changes_catalog() && other.changes_catalog(),
-        }
-    }
-
-    /// Whether it can do no harm in a history that lacks the changes before it.
-    pub fn stands_alone(&self) -> bool {
-        matches!(
-            self,
-            Act::Maintenance(_)
-                | Act::Acknowledged { .. }
-                | Act::DepotNote { .. }
-                | Act::Paged { .. }
-                | Act::Upgraded { .. }
-                | Act::Unshipped
-        ) || !self.changes_catalog() && self.revocations() != Revocations::default()
-    }
-
     pub fn revocations(&self) -> Revocations {
         let none = Revocations::default();
         match self {
@@ -251,12 +224,6 @@ impl Act {
 }
 
 impl Entry {
-    /// The same in every history that has it, at whichever place.
-    pub fn identity(&self) -> Hash {
-        let plain = postcard::to_stdvec(&(self.time, &self.who, self.branch, &self.act)).expect("it can be serialised");
-        digest(&SHA256, &plain).as_ref().try_into().expect("it has 32 bytes")
-    }
-
     /// Makes its change of fleet, query or rule, if it has one. Returns what it did to the fleet.
     pub fn apply_to(&self, catalog: &mut Catalog) -> Result<Option<FleetDiff>, Problems> {
         let usual = catalog.set_edition(if self.rests_on_edition { Edition::Present } else { Edition::Release0_4 });

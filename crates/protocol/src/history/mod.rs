@@ -79,10 +79,9 @@ impl History {
         is_next
     }
 
-    /// How many of its blocks another one follows, if it follows any start of it.
-    pub fn place_for(&self, block: &Block) -> Option<usize> {
-        let at_end = (block.previous == self.last_hash()).then_some(self.0.len());
-        at_end.or_else(|| self.0.iter().rposition(|own| own.previous == block.previous))
+    /// Whether it has that block, whoever has signed it.
+    pub fn holds(&self, block: &Block) -> bool {
+        self.0.iter().rfind(|own| own.previous == block.previous).is_some_and(|own| own.hash() == block.hash())
     }
 
     pub fn truncate(&mut self, blocks: usize) {

@@ -23,18 +23,19 @@ pub(super) fn signs(state: &State) -> Vec<(Trouble, Sign)> {
     });
     let awaited = state.awaited_hubs().map(|(hub, differs)| {
         let (reason, patience) = match differs {
-            true => ("it holds changes of the catalog that do not follow from the roots'", 0),
-            false => ("it may hold changes of the catalog from before the roots were restored", AWAITED_FOR),
+            true => (
+                "it has more of the catalog's history than the roots, so no change can be made. Restore again with its file \
+                 `history` in place of the root's. If that can be done without",
+                0,
+            ),
+            false => ("no reading counts until over half the hubs have linked to the restored roots. If it is gone", AWAITED_FOR),
         };
-        let reason = format!(
-            "{reason}, so no reading counts and no change can be made. If those can be done without, run `tiertrack catalog give-up {hub}`"
-        );
+        let reason = format!("{reason}, run `tiertrack catalog give-up {hub}`");
         (Trouble::HistoryAwaited(hub.to_owned()), Sign::Present { reason, patience })
     });
-    // No depot can report while a hub is awaited.
-    let behind = state.depots_to_catch_up().take_while(|_| !state.is_gathering()).map(|depot| {
+    let behind = state.depots_to_catch_up().take_while(|_| state.is_catching_up()).map(|depot| {
         let reason = format!(
-            "answers get 503 until it has sent again what was covered before the restore or upgrade. Connect it, or let its \
+            "answers get 503 until it has sent again what was covered before the upgrade. Connect it, or let its \
              coverage move back with `{STOP_WAITING}`"
         );
         (Trouble::CoverageAwaited(depot.to_owned()), Sign::Present { reason, patience: AWAITED_FOR })
@@ -44,5 +45,11 @@ pub(super) fn signs(state: &State) -> Vec<(Trouble, Sign)> {
         let reason = format!("if every root were lost now, the vault could not bring them back whole: {why}");
         (Trouble::VaultBehind, Sign::Present { reason, patience: BEHIND_FOR })
     });
-    held.chain(awaited).chain(behind).chain(vault).collect()
+    let epoch = state.awaits_an_operator().then(|| {
+        let reason = format!(
+            "they were restored without a whole vault, so coverage has gone back. Accept that with `{STOP_WAITING}`"
+        );
+        (Trouble::Epoch, Sign::Present { reason, patience: 0 })
+    });
+    held.chain(awaited).chain(behind).chain(vault).chain(epoch).collect()
 }

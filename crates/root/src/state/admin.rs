@@ -33,11 +33,10 @@ impl State {
                 written_off.filter(|_| outcome == Outcome::Done).map_or(outcome, Outcome::WrittenOff)
             }
             Change::RevokeAgain(_) => self.change_at_once(who, time, change),
-            // What the awaited hubs hold is taken on a root's signature, so that key must stand until then.
-            Change::RevokeCertificate { serial } if !self.is_as_release_0_4 && !self.is_root_key(serial) => {
-                self.change_at_once(who, time, change)
-            }
-            _ if self.gathering.bars_changes => Outcome::Awaiting(self.awaited_hubs().map(|it| it.0.into()).collect()),
+            Change::RevokeCertificate { .. } if !self.is_as_release_0_4 => self.change_at_once(who, time, change),
+            // It may have been stolen, and a revocation conflicts with nothing.
+            Change::RevokeToken { .. } if !self.is_as_release_0_5 => self.change_at_once(who, time, change),
+            _ if self.bars_changes() => Outcome::Awaiting(self.awaited_hubs().map(|it| it.0.into()).collect()),
             Change::PutQuery { .. } | Change::PutRule { .. } => {
                 self.revive_unheard();
                 self.change_at_once(who, time, change)
@@ -94,9 +93,10 @@ impl State {
     /// Makes a change that other roots made first.
     pub(super) fn replay(&mut self, entry: Entry) {
         match entry.act {
-            // A fork may bring it after the change that brought its depot back.
+            // Release 0.5.0 may have merged it in after the change that brought its depot back.
             Act::LetGo { depot, .. } if self.catalog.depots[depot as usize].retired_at.is_none() => return,
-            Act::Unshipped => return,
+            Act::Unshipped => return self.vault.note_use(),
+            Act::NewKey { .. } => return,
             Act::DepotNote { depot, note } => return self.recall_depot_note(depot, *note),
             Act::LetGo { depot, covered_to } => return self.owe(depot, covered_to, entry.time),
             Act::Maintenance(change) => return drop(self.change_maintenance(entry.who, entry.time, change)),
@@ -113,7 +113,6 @@ impl State {
                 return self.settle(depot, written_off_to, AuditEntry { time: entry.time, who: entry.who, what });
             }
             Act::Upgraded { unsigned_to, ahead } => return self.recall_upgrade(unsigned_to, ahead),
-            Act::NewKey { node, serial_tag } => return self.recall_key(node, serial_tag, entry.time),
             Act::FleetShown { depot, fleet, at } => {
                 self.note_date(depot, at, entry.time);
                 return self.note_fleet_shown(depot, fleet, at);

@@ -78,7 +78,7 @@ pub enum Trouble {
     CopyBehind(String),
     /// The named depot has sensors that the catalog cannot account for.
     Held(String),
-    /// Nothing counts, and no change can be made, until the named hub has given restored roots what it has of the catalog's history.
+    /// No change can be made, since the named hub has more of the catalog's history than restored roots, or has yet to link to them.
     HistoryAwaited(String),
     /// The named depot lacks some of its covered log, and nobody in reach holds it.
     Hole(String),
@@ -88,10 +88,12 @@ pub enum Trouble {
     OnlyLate(String),
     /// The named depot has a new excursion, whose report is waiting for the traffic limit.
     Unlisted(String),
-    /// No answer is given until the named depot has sent again what was covered before a restore or a migration.
+    /// No answer is given until the named depot has sent again what was covered before a migration.
     CoverageAwaited(String),
     /// The vault lacks some of the roots' log.
     VaultBehind,
+    /// No answer is given until an operator accepts a restore that has taken coverage back.
+    Epoch,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -189,11 +191,12 @@ impl Trouble {
             }
             Self::Held(depot) => ("held", "TiertrackDepotHeld", "critical", "is held", Depot(depot)),
             Self::HistoryAwaited(hub) => {
-                ("catalog", "TiertrackCatalogAwaited", "critical", "is holding up every depot", Hub(hub))
+                ("catalog", "TiertrackCatalogAwaited", "critical", "is awaited after a restore", Hub(hub))
             }
             Self::CoverageAwaited(depot) => {
                 ("coverage", "TiertrackCoverageAwaited", "critical", "is holding up the answers", Depot(depot))
             }
+            Self::Epoch => ("coverage", "TiertrackCoverageAwaited", "critical", "give no answers", Root(ALL_ROOTS)),
             Self::VaultBehind => {
                 ("vault", "TiertrackVaultBehind", "warning", "are going on without their vault", Root(ALL_ROOTS))
             }

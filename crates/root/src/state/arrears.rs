@@ -14,6 +14,7 @@ use tiertrack_query::{DepotId, HubId, Time};
 
 use super::State;
 use super::depots::List;
+use super::restore::{Origin, Wait};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Arrears {
@@ -92,7 +93,7 @@ impl State {
         let is_asking = || {
             self.asks_at_a_live_hub(id) && !self.has_last_report(id) && !self.is_as_release_0_4 && !self.cannot_hear(id)
         };
-        self.is_gathering()
+        self.counts_nothing()
             || self.catch_up.left_out.contains(&id)
             || (self.owes(id) && (is_recent || self.is_staging_for(id) || is_asking()))
     }
@@ -120,7 +121,8 @@ impl State {
             self.note_heard_of(id, self.now.min(self.depots[id as usize].liveness.heard_at() + self.leeway(id)));
         }
         // Nobody knows how far it had counted since the backup. If the retirement is only being made again, the history will say.
-        let is_unheard = self.cursor(id).is_restored && !self.gathering.bars_changes && !self.gathering.is_upgrade;
+        let is_unheard =
+            self.cursor(id).is_restored && self.restore.wait == Wait::None && self.restore.origin != Origin::Upgrade;
         if let Some(now) = self.ticked_at.filter(|_| is_unheard && !self.is_as_release_0_4) {
             let known = self.depots[id as usize].uncounted.filter(|_| self.forgotten_to(id).is_some());
             self.depots[id as usize].uncounted = known.or(Some((now, now)));
@@ -129,7 +131,7 @@ impl State {
 
     /// Call when a depot has a link to a hub.
     pub(super) fn resume_arrears(&mut self, id: DepotId) {
-        if self.is_let_go(id) && self.owes(id) && !self.would_miss_revival(id) {
+        if self.is_let_go(id) && self.owes(id) {
             self.note_heard_of(id, self.now);
             self.readmit(id);
             self.revive_with_depot(id);

@@ -1,9 +1,7 @@
-//! Waits for depots to send again what the roots had covered, and have forgotten.
+//! After a migration, waits for depots to send again what the roots had covered.
 //!
-//! A backup lacks the reports since it was taken, and a state that was made from an earlier release's folder may lack those since its last
-//! snapshot. Until each depot is covered as far as those took it, an answer would move coverage back, so none is given.
-//!
-//! A folder says how far that was. A backup cannot, but no cursor from before a restore is as far as one that was sealed after it.
+//! A state that was made from an earlier release's folder may lack the reports since its last snapshot. Until each depot is covered as
+//! far as those took it, an answer would move coverage back, so none is given.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,8 +19,6 @@ use crate::{Change, Command, Outcome};
 
 /// Rows are current this long after their depots are. One that is still held was held before, and for good.
 const ROWS_WAIT: Duration = Duration::from_secs(30);
-/// How much older than it is a slow link can make a cursor seem.
-const AGE_ERROR: Duration = Duration::from_secs(3);
 
 /// How far a depot may have been shown as covered, and as archived.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,12 +35,6 @@ pub(super) struct CatchUp {
     resets: BTreeMap<DepotId, Option<Time>>,
     /// Since when only rows have been waited for.
     covered_at: Option<Mono>,
-    /// When the roots were restored, until the wait is over.
-    #[serde(default)]
-    restored_at: Option<Mono>,
-    /// The depots that have yet to be covered past that moment. Each is then taken to have `reached` that cursor before.
-    #[serde(default)]
-    unheard: BTreeSet<DepotId>,
     /// Notes from a folder, which the audit log has yet to have, and from the history.
     pub acknowledgements: RecalledNotes,
     #[serde(default)]
@@ -66,11 +56,6 @@ impl CatchUp {
     pub fn end(&mut self) {
         let CatchUp { acknowledgements, audited_notes, pages, depot_notes, last_reports, .. } = std::mem::take(self);
         *self = CatchUp { acknowledgements, audited_notes, pages, depot_notes, last_reports, ..CatchUp::default() };
-    }
-
-    /// Call for depots that earlier roots may have covered further.
-    pub fn expect(&mut self, depots: impl Iterator<Item = DepotId>) {
-        self.unheard.extend(depots.filter(|_| self.restored_at.is_some()));
     }
 }
 
@@ -127,21 +112,22 @@ impl State {
         self.review_catch_up();
     }
 
-    /// The same for a state that has just been restored, until every depot has reported again.
-    pub fn await_reports(&mut self) {
-        self.catch_up.restored_at = Some(self.now);
-        self.catch_up.expect(0..self.depots.len() as DepotId);
+    /// Whether no answer is given, since it might cover less than one that has been.
+    pub fn withholds_answers(&self) -> bool {
+        self.is_catching_up() || self.awaits_an_operator() || self.is_resuming()
     }
 
     pub fn is_catching_up(&self) -> bool {
-        !self.catch_up.reached.is_empty() || self.catch_up.restored_at.is_some()
+        !self.catch_up.reached.is_empty()
     }
 
-    /// The names of the depots that have yet to send again all that had been covered.
+    /// The names of the depots that have yet to send again all that had been covered, while answers are withheld for that.
     pub fn depots_to_catch_up(&self) -> impl Iterator<Item = &str> {
         let behind = self.catch_up.reached.iter().filter(|&(&depot, &reached)| !self.has_reached(depot, reached));
-        let awaited = behind.map(|it| it.0).chain(&self.catch_up.unheard).filter(|&&depot| self.is_expected(depot));
-        awaited.map(|&depot| self.catalog.depots[depot as usize].name.as_str())
+        let count = if self.awaits_an_operator() { self.depots.len() as DepotId } else { 0 };
+        let unheard = (0..count).filter(|&depot| self.cursor(depot).is_restored);
+        let awaited = behind.map(|it| *it.0).chain(unheard).filter(|&depot| self.is_expected(depot));
+        awaited.map(|depot| self.catalog.depots[depot as usize].name.as_str())
     }
 
     /// Whether a depot is neither retired nor revoked.
@@ -151,12 +137,10 @@ impl State {
 
     /// Gives up the wait, so that coverage moves back.
     pub(super) fn call_it_a_restore(&mut self, who: String, time: Time) -> Outcome {
+        self.accept_epoch(who.clone(), time);
         if self.is_catching_up() {
             let awaited = Vec::from_iter(self.depots_to_catch_up()).join(", ");
-            let what = match self.catch_up.restored_at {
-                Some(_) => format!("let coverage go back after a restore, without waiting for: {awaited}"),
-                None => format!("called the migration a restore, without waiting for: {awaited}"),
-            };
+            let what = format!("called the migration a restore, without waiting for: {awaited}");
             self.access.record(AuditEntry { time, who, what });
             self.catch_up.end();
         }
@@ -165,28 +149,13 @@ impl State {
 
     /// Call at each tick.
     pub(super) fn review_catch_up(&mut self) {
-        let has_more_to_come = self.is_gathering() || !self.catch_up.last_reports.is_empty();
+        let has_more_to_come = self.counts_nothing() || !self.catch_up.last_reports.is_empty();
         if !self.is_catching_up() || has_more_to_come || self.depots_to_catch_up().next().is_some() {
             return;
         }
         let since = *self.catch_up.covered_at.get_or_insert(self.now);
-        if self.now - since >= ROWS_WAIT || !(self.holds_a_row_back() || self.is_taking_arrears()) {
+        if self.now - since >= ROWS_WAIT || !self.holds_a_row_back() {
             self.catch_up.end();
-        }
-    }
-
-    /// Call with the `age` of each cursor in a report. A depot is heard once it is covered, under every query, to one that it sealed after
-    /// the restore.
-    pub(super) fn hear_after_restore(&mut self, depot: DepotId, age: Duration, has_moved: bool) {
-        let Some(restored_at) = self.catch_up.restored_at else { return };
-        // The age is only a bound, and a quiet depot makes no second report to better it.
-        let slack = if self.is_quiet(depot) { AGE_ERROR } else { Duration::ZERO };
-        let cursor = self.cursor(depot);
-        let is_new = has_moved || !cursor.is_restored;
-        let is_past = age <= self.now - restored_at + slack && is_new && !cursor.reads_the_past();
-        if is_past && self.catch_up.unheard.remove(&depot) {
-            self.catch_up.resets.insert(depot, cursor.reset_at);
-            self.catch_up.reached.insert(depot, Reached { covered_to: cursor.time, archived_to: Time::MIN });
         }
     }
 
@@ -194,15 +163,7 @@ impl State {
     fn has_reached(&self, depot: DepotId, reached: Reached) -> bool {
         let cursor @ Cursor { reset_at, .. } = self.cursor(depot);
         let is_whole = reset_at == self.catch_up.resets[&depot] || reset_at >= Some(reached.covered_to);
-        (is_whole || self.catch_up.restored_at.is_some())
-            && cursor.time >= reached.covered_to
-            && cursor.archival.to >= reached.archived_to
-    }
-
-    /// Whether a retired depot is there, and is sending its last readings again. Nobody waits for one that is not.
-    fn is_taking_arrears(&self) -> bool {
-        let is_there = |depot| self.hub_of(depot).is_some() || self.placement.hubs_of(depot).next().is_some();
-        self.catch_up.unheard.iter().any(|&depot| self.is_in_arrears(depot) && is_there(depot))
+        is_whole && cursor.time >= reached.covered_to && cursor.archival.to >= reached.archived_to
     }
 
     fn holds_a_row_back(&self) -> bool {

@@ -47,7 +47,7 @@ impl State {
         let since = self.wait_of(depot).map_or(self.now, |it| it.since);
         let may_hold = |hub: &HubId| {
             let is_gone = self.catalog.hubs[*hub as usize].retired || self.is_hub_shut_out(*hub);
-            !is_gone && !given_up.contains(hub) && !self.gathering.excuses(*hub, lacks_log)
+            !is_gone && !given_up.contains(hub) && !self.restore.excuses(*hub, lacks_log)
         };
         let holder = |name: &String| self.index.hubs.get(name).copied().filter(may_hold);
         let awaited = hubs.iter().filter_map(holder).collect();

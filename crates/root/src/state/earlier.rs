@@ -2,7 +2,10 @@
 //!
 //! `crates/migrate` calls these, and its recorded logs show which changes to [`State::apply`] need them.
 
+use tiertrack_protocol::history::Block;
+
 use super::State;
+use super::restore::Origin;
 
 impl State {
     /// Call before commands of release 0.5.0 are replayed, and before those of any earlier one too.
@@ -21,9 +24,39 @@ impl State {
         *self = std::mem::take(self).rederived();
     }
 
+    /// Those releases took what hubs and roots had of the history, for as long as that followed their own.
+    pub(super) fn take_blocks_of_earlier_release(&mut self, blocks: Vec<Block>) {
+        for block in blocks {
+            if block.signature.as_ref().is_none_or(|it| !self.is_revoked(it.serial)) {
+                self.take_block(block);
+            }
+        }
+        self.review_restore();
+    }
+
+    /// A restore that is still waiting for a hub or a depot becomes an epoch.
+    fn end_earlier_restore(&mut self) {
+        let is_waiting =
+            self.counts_nothing() || self.awaits_an_operator() && self.depots_to_catch_up().next().is_some();
+        match self.recorded_time().filter(|_| is_waiting) {
+            Some(time) => self.declare_epoch(time, "the roots were upgraded while they waited after a restore"),
+            None => {
+                self.end_wait();
+                self.restore.origin = Origin::Folder;
+            }
+        }
+        self.restore.shown.clear();
+        self.restore.heads.clear();
+        // Those that turned up during a wait were to be revived at its end.
+        let taken_back =
+            Vec::from_iter(self.catalog.depot_ids().into_iter().filter(|&it| is_waiting && self.is_in_arrears(it)));
+        taken_back.into_iter().for_each(|depot| self.revive_with_depot(depot));
+    }
+
     /// Call once for a state of any earlier release, from a backup or a folder, when all else has been done to it.
     pub fn end_release_0_5(&mut self) {
         self.is_as_release_0_5 = false;
+        self.end_earlier_restore();
         let (now, depots) = (self.ticked_at.unwrap_or(0), &self.depots);
         if self.catalog.note_forgotten_moves(|left| depots[left as usize].reported.cursor.newest.max(now)) {
             *self = std::mem::take(self).rederived();

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use tiertrack_protocol::history::{Act, Beginning, Entry};
+use tiertrack_protocol::history::{Act, Beginning, Entry, History};
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::{Role, Token, TokenHash, Tuning};
 use tiertrack_query::{Catalog, HubId, Time};
 
 use super::State;
-use super::gathering::Gathering;
 use super::history::HistoryRecord;
+use super::restore::Wait;
+use crate::vault::VaultStep;
 use crate::{Change, Command};
 
 const FOUNDER: &str = "admin";
@@ -31,6 +32,19 @@ pub(super) fn in_parts(whole: &[u8], part: impl Fn(usize, bool, Arc<[u8]>) -> Co
 }
 
 impl State {
+    /// The commands that found a network. If the root's own `file` shows that it has been founded before, they begin an epoch from that.
+    pub fn founding_commands(found: Command, file: &History) -> Vec<Command> {
+        let (parts, mut state) = (found.founding_parts(), State::default());
+        if !file.whole().is_empty() {
+            state.apply(found);
+        }
+        if !state.is_founded() || !state.roll_forward(file) {
+            return parts;
+        }
+        state.declare_epoch(state.founded_at.unwrap_or(0), "the network has been founded anew");
+        VaultStep::parts_of(&state)
+    }
+
     /// Gives the whole, once it has every part.
     pub(super) fn gather_part(&mut self, number: usize, is_last: bool, bytes: Arc<[u8]>) -> Option<Vec<u8>> {
         self.founding_parts.truncate(number);
@@ -105,12 +119,13 @@ impl State {
             clock: old.clock,
             vault: std::mem::take(&mut old.vault),
             history: history.into(),
-            gathering: Gathering::after_restore(),
             applied: std::mem::take(&mut old.applied),
             roots: std::mem::take(&mut old.roots),
             ..State::default()
         };
-        self.gathering.abandoned = Some(old.history.own.head().first);
+        self.restore.wait = Wait::History;
+        self.vault.note_restore();
+        self.vault.note_use();
         let Beginning { mut catalog, fleets, tokens, revocations } = *beginning;
         tokens.into_iter().for_each(|(name, token, time)| self.access.add_token(name, token, time));
         self.recall_joins(&revocations.joins);
@@ -161,17 +176,15 @@ mod tests {
         };
         for is_from_a_backup in [true, false] {
             let (mut upgraded, mut anew) = (found(1), found(2));
-            upgraded.gathering = Gathering::after_restore();
+            upgraded.allow_unsigned_copies(5000);
             if is_from_a_backup {
-                upgraded.allow_unsigned_copies(5000);
-            }
-            upgraded.give_up_on_hubs("operator".into(), 5000, vec!["h".into()]);
-            if !is_from_a_backup {
-                upgraded.allow_unsigned_copies(5000);
+                upgraded.branch(3);
+                upgraded.declare_epoch(5000, "it is a test");
+            } else {
                 upgraded.depots[0].reported.cursor.time = 4000;
                 upgraded.tend_hubs(tiertrack_protocol::timing::TICK);
             }
-            anew.take_own_history(Some(upgraded.history_head()), upgraded.history().blocks().to_vec());
+            anew.roll_forward(upgraded.history());
             assert_eq!(anew.unsigned_to(), Some(86_405_000), "from a backup: {is_from_a_backup}");
         }
     }
@@ -194,22 +207,18 @@ mod tests {
 
     fn unsigned_to_if_founded_anew(earlier: &State) -> Option<Time> {
         let mut anew = founded_with_two_hubs(2);
-        anew.take_own_history(Some(earlier.history_head()), earlier.history().blocks().to_vec());
+        anew.roll_forward(earlier.history());
         anew.unsigned_to()
     }
 
     #[test]
     fn an_upgrade_enters_the_history_though_a_hub_is_away() {
         let mut upgraded = founded_with_two_hubs(1);
-        upgraded.gathering = Gathering::after_restore();
+        upgraded.branch(3);
         upgraded.note_upgrade();
         upgraded.allow_unsigned_copies(5000);
         upgraded.depots[0].reported.cursor.time = 4000;
         upgraded.tend_hubs(tiertrack_protocol::timing::TICK);
-        assert_eq!(unsigned_to_if_founded_anew(&upgraded), None, "the hubs may hold a longer history");
-        upgraded.give_up_on_hubs("operator".into(), 5000, vec!["h".into()]);
-        upgraded.tend_hubs(tiertrack_protocol::timing::TICK);
-        assert_eq!(upgraded.awaited_hubs().count(), 1);
         assert_eq!(unsigned_to_if_founded_anew(&upgraded), Some(86_405_000));
     }
 

@@ -153,7 +153,7 @@ impl State {
                 && self.depots[id as usize].ownership.may_be_adopted_by(hub)
         };
         adoption.from != Some(to)
-            && !self.is_gathering()
+            && !self.counts_nothing()
             && !adoption.depots.is_empty()
             && adoption.depots.is_sorted_by(|a, b| a.0 < b.0)
             && adoption.depots.iter().all(is_unmoved)

@@ -1,24 +1,22 @@
-//! The roots' copy of the catalog's history. A change is entered as it is made, and one that comes back from elsewhere is made as it is entered.
+//! The roots' copy of the catalog's history. A change is entered as it is made, and one from a root's own file is made as it is entered.
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::history::{Act, Block, Entry, Hash, Head, History, head_of};
-use tiertrack_query::{DepotId, Edition, Time};
+use tiertrack_query::{Edition, Time};
 
 use super::State;
-use super::forks::Forks;
+use super::restore::{Origin, Wait};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct HistoryRecord {
     pub own: History,
-    /// What was made while the vault was being taken up, or by release 0.4.0 while its history might still grow from elsewhere, and has yet to enter.
+    /// What has been made and not entered, since the vault may not have it yet. Release 0.4.0 did the same while it awaited hubs.
     deferred: Vec<Entry>,
     /// While nothing has been changed since a founding: as much as has come of the first entry of an earlier one.
     pub earlier: Option<History>,
     /// How many of its last blocks no config rests on.
     #[serde(default)]
     unhurried: usize,
-    #[serde(default)]
-    pub forks: Forks,
 }
 
 impl State {
@@ -49,11 +47,11 @@ impl State {
 
     /// Call once its change has been made.
     pub(super) fn record(&mut self, entry: Entry) {
-        if self.gathering.bars_changes && self.is_as_release_0_4 || self.is_resuming() {
+        if self.restore.wait == Wait::History && self.is_as_release_0_4 || self.is_resuming() {
             return self.history.deferred.push(entry);
         }
         // Depots send their notes to any new roots, unasked.
-        if !self.gathering.bars_changes && !matches!(entry.act, Act::DepotNote { .. } | Act::Unshipped) {
+        if self.restore.wait == Wait::None && !matches!(entry.act, Act::DepotNote { .. }) {
             self.history.earlier = None;
         }
         let (urgent, can_wait) = (self.urgent_blocks(), entry.act.can_wait());
@@ -76,27 +74,26 @@ impl State {
     /// Tells the depots from this one on that other roots may have covered them further.
     pub(super) fn mark_cursors_restored(&mut self, first: usize) {
         self.depots.iter_mut().skip(first).for_each(|depot| depot.reported.cursor.is_restored = true);
-        self.catch_up.expect(first as DepotId..self.depots.len() as DepotId);
     }
 
     pub(super) fn record_deferred(&mut self) {
         std::mem::take(&mut self.history.deferred).into_iter().for_each(|entry| self.record(entry));
     }
 
-    /// Takes blocks from a root's file. Release 0.4.0 did not name that.
-    pub(super) fn take_own_history(&mut self, file: Option<Head>, blocks: Vec<Block>) {
-        self.shows_a_gap(&blocks);
-        self.take_blocks((None, file.unwrap_or_default()), blocks, |_, _| true);
-        self.gather();
-    }
-
-    /// Makes a change that another history has at another place.
-    pub(super) fn enter_again(&mut self, entry: Entry) {
-        let version = if entry.act.changes_catalog() { entry.version } else { self.catalog.version };
-        let entry = Entry { version, ..entry };
-        self.history.own.append(&entry);
-        self.history.unhurried = 0;
-        self.replay(entry);
+    /// Makes again the changes in a root's `file` that follow this state's. One that has only just been founded takes the file's
+    /// founding in place of its own. Returns whether there were any.
+    pub fn roll_forward(&mut self, file: &History) -> bool {
+        let (before, own) = (self.history_head(), self.history().head());
+        let rest = match file.head().first == own.first {
+            true => file.whole().get(own.blocks..).filter(|_| file.has(own)),
+            false => {
+                Some(file.whole()).filter(|_| self.history.earlier.is_some() && self.restore.origin == Origin::Founding)
+            }
+        };
+        rest.unwrap_or_default().iter().all(|block| self.take_block(block.clone()));
+        let whole = self.history().whole().len();
+        self.history.own.truncate(whole);
+        self.history_head() != before
     }
 
     /// Returns whether it was the next.
@@ -105,8 +102,7 @@ impl State {
         let is_own_first = block.previous == Hash::default() && self.history().blocks().first() == Some(&block);
         if self.history.own.push(block.clone()) {
             self.history.unhurried = 0;
-            // Where there was one more entry, there may be others.
-            self.bar_changes();
+            self.await_the_rest();
             // The log of release 0.4.0 also has the blocks that it was offered and could not read.
             let is_read = |entry: &Entry| !(self.is_as_release_0_4 && entry.stops_release_0_4());
             match is_last.then(|| self.history().entries().next_back().flatten().filter(is_read)) {
@@ -123,11 +119,21 @@ impl State {
         if is_own_first || !self.history.earlier.as_mut().is_some_and(|earlier| earlier.push(block)) {
             return false;
         }
-        self.bar_changes();
+        self.await_the_rest();
         if let Some(earlier) = self.history.earlier.take_if(|_| is_last) {
             let Some(first) = earlier.entries().next().flatten() else { return false };
             self.found_again(first, HistoryRecord { own: earlier, ..HistoryRecord::default() });
         }
         true
+    }
+
+    /// Where there was one more entry, there may be others.
+    fn await_the_rest(&mut self) {
+        if self.restore.origin == Origin::Upgrade {
+            self.restore.origin = Origin::Founding;
+        }
+        if std::mem::replace(&mut self.restore.wait, Wait::History) == Wait::None {
+            self.restore.shown.retain(|&hub| self.hubs[hub as usize].is_connected());
+        }
     }
 }

@@ -178,12 +178,10 @@ impl State {
         match event.event {
             LinkEvent::Heard { message: HubToRoot::Hello { run, seeking }, .. } => self.greet(hub, link, run, seeking),
             LinkEvent::Heard { message: HubToRoot::Ping { seeking }, .. } => self.offer(hub, link, seeking),
-            LinkEvent::Heard { mut message, steps, cost, transit, is_timely } if is_active => {
-                if let HubToRoot::Report(report) = &mut message {
-                    let cursor = |id| self.depots.get(id as usize).map(|it| it.reported.cursor).unwrap_or_default();
-                    crate::steps::lengthen(report, steps, cursor);
+            event @ LinkEvent::Heard { .. } if is_active => {
+                if let Some(event) = self.hold_back(hub, link, clock, event) {
+                    self.hear_message(hub, clock, event, true);
                 }
-                self.hear_hub(hub, message, cost, (clock, transit), is_timely);
             }
             LinkEvent::Ask { id, question, depots, only } => {
                 let sensor = self.sensor_named_in(question, &depots);
@@ -210,6 +208,16 @@ impl State {
         if self.budget.needs_credit(hub) || !self.applied.addressed.is_empty() {
             self.grant_credit();
         }
+    }
+
+    /// For a message on a hub's active link. One that has been held back is not `at_once`.
+    pub(super) fn hear_message(&mut self, hub: HubId, clock: LeaderClock, event: LinkEvent, at_once: bool) {
+        let LinkEvent::Heard { mut message, steps, cost, transit, is_timely } = event else { return };
+        if let HubToRoot::Report(report) = &mut message {
+            let cursor = |id| self.depots.get(id as usize).map(|it| it.reported.cursor).unwrap_or_default();
+            crate::steps::lengthen(report, steps, cursor);
+        }
+        self.hear_hub(hub, message, cost, (clock, transit), is_timely && at_once);
     }
 
     fn hear_hub(
@@ -355,8 +363,8 @@ impl State {
         record.witness.hears.clear();
         let cohort = record.cohort.expect("a hub that has said hello has a cohort");
         self.budget.open(self.now, hub);
-        self.gathering.relinked(hub, self.history_head());
-        if !self.is_gathering() {
+        self.restore.relinked(hub, self.history_head());
+        if !self.counts_nothing() {
             self.registry.moves.note_link(self.catalog.fleet_version);
         }
         self.placement.forget_hub(hub);

@@ -5,9 +5,9 @@
 //! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `departures`, `held`, `ownership`, `loss_history`, `ledger`, `rows` |
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `grants`, `review_queue`, `budget`, `meter` |
 //! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
-//! | The catalog's history, and how restored roots get it back | `founding`, `history`, `gathering`, `forks`, `witnesses`, `arrears`, `releases` |
+//! | The catalog's history, and epochs | `founding`, `history`, `restore`, `held_back`, `arrears`, `releases` |
 //! | Whether the vault has the whole log | `vault` |
-//! | That no restore or upgrade moves coverage back | `catch_up` |
+//! | That no upgrade moves coverage back | `catch_up` |
 //! | Whether an operator's change is safe to make | `vetting` |
 //! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
@@ -46,12 +46,11 @@ mod estimate;
 mod excursion_ids;
 pub(super) mod excursions;
 mod fair_shares;
-mod forks;
 mod founding;
-mod gathering;
 mod grants;
 mod handover;
 mod held;
+mod held_back;
 mod history;
 mod holders;
 mod hubs;
@@ -74,6 +73,7 @@ pub(super) mod registry;
 mod relay;
 mod releases;
 mod report;
+pub(super) mod restore;
 pub(super) mod retirement;
 mod review_queue;
 mod revisions;
@@ -89,7 +89,6 @@ pub(super) mod upgrade;
 pub(super) mod vault;
 mod vetting;
 mod warrants;
-pub(super) mod witnesses;
 mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -115,13 +114,13 @@ use self::derived::extremes::Extremes;
 use self::derived::index::Index;
 use self::derived::totals::Totals;
 use self::excursions::ExcursionRecord;
-use self::gathering::Gathering;
 use self::history::HistoryRecord;
 use self::hubs::{HubRecord, Roots};
 use self::ledger::Ledger;
 use self::meter::Meter;
 use self::placement::Placement;
 use self::registry::Registry;
+use self::restore::Restore;
 use self::review_queue::ReviewQueue;
 use self::rows::{Edit, Holds};
 use self::timeline::Timeline;
@@ -197,7 +196,9 @@ pub struct State {
     #[serde(default)]
     history: Shared<HistoryRecord>,
     #[serde(default)]
-    gathering: Gathering,
+    restore: Restore,
+    #[serde(default)]
+    held_back: held_back::HeldBack,
     #[serde(default)]
     claims: Shared<claims::ClaimRecord>,
     /// As many as have come, until the last.
@@ -256,6 +257,7 @@ impl State {
                 self.version += 1;
                 let audited = self.audit().len();
                 self.obey(command);
+                self.hear_held_back();
                 if self.audit().len() > audited {
                     self.access.trim_audit();
                 }
@@ -282,8 +284,8 @@ impl State {
             }
             Command::Link { root, clock, event } => self.hear(root, clock, event),
             Command::SetTime(time) => self.set_time(time, None),
-            Command::History(blocks) => self.take_own_history(None, blocks),
-            Command::HistoryOf(file, blocks) => self.take_own_history(Some(file), blocks),
+            Command::History(blocks) | Command::HistoryOf(_, blocks) => self.take_blocks_of_earlier_release(blocks),
+            Command::LongerHistory(file) => self.hear_of_longer_file(file),
             Command::HistoryShown { root, file, roots } => self.hear_witness(root, file, roots),
             Command::RootLost(root) => self.lose_root(root),
             Command::Vault(step) => self.take_vault_step(step),
@@ -332,7 +334,8 @@ impl State {
             unsigned_ahead: self.unsigned_ahead.clone(),
             upgrade: self.upgrade.clone(),
             history: self.history.clone(),
-            gathering: self.gathering.clone(),
+            restore: self.restore.clone(),
+            held_back: self.held_back.clone(),
             founding_parts: self.founding_parts.clone(),
             vault: self.vault.clone(),
             index: Shared::default(),
@@ -363,20 +366,6 @@ impl State {
         state.ledger.rederive();
         state.recount();
         state
-    }
-
-    /// Marks a state from a backup as having parted from the history that followed it. `restore_id` is random. It answers at once, unless it is
-    /// then told to [`State::await_reports`].
-    pub fn branch(&mut self, restore_id: u64) {
-        self.restore_id = restore_id;
-        self.clock.is_unbroken = false;
-        self.vault.note_restore();
-        self.gathering.begin_again();
-        self.budget.forget();
-        self.registry.moves.note_restore();
-        self.alarms.note_restore();
-        self.catch_up.end();
-        self.mark_cursors_restored(0);
     }
 
     /// Tells one network from another that was founded anew. A restore keeps it.
@@ -422,7 +411,7 @@ impl State {
         self.ended_to = (self.ended_to + elapsed - elapsed / tiertrack_protocol::clock::LogClock::SLEW).max(time);
         self.meter.tick(self.ticks, self.catalog.version);
         self.tend_hubs(elapsed);
-        self.gather();
+        self.review_restore();
         self.choose_archive();
         self.drain_absent_depots();
         self.send_moves();

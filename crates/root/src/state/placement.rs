@@ -221,8 +221,8 @@ impl State {
                     changed.push(depot);
                 }
                 // It may be added, brought back or revived by a change that is yet to come.
-                _ if self.is_gathering() || known.is_some_and(|depot| self.would_miss_revival(depot)) => {
-                    self.gathering.put_off.insert(hub);
+                _ if self.counts_nothing() => {
+                    self.restore.put_off.insert(hub);
                     unknown.extend(link.map(|_| (name, None)));
                 }
                 known => {
@@ -466,7 +466,7 @@ impl State {
 
     /// Places those of these depots that should move and can, the one with the oldest coverage first.
     pub(super) fn place(&mut self, depots: Vec<DepotId>) {
-        if self.is_gathering() {
+        if self.counts_nothing() {
             return;
         }
         let is_in_doubt =

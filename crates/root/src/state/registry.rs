@@ -12,10 +12,7 @@ use super::State;
 use crate::Outcome;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::enrolment::{NodeFacts, PublicKey};
-use tiertrack_protocol::history::{Act, KeyHolder};
-
-/// How many more new keys of one node are entered than there have been revocations. A stolen hub can claim any number.
-const SPARE_KEYS: usize = 4;
+use tiertrack_protocol::history::Act;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Registry {
@@ -38,12 +35,6 @@ pub(super) struct Registry {
     /// The joins that a restore took out of `joined`. They go by name, since it may have taken their depots too.
     recalled_joins: BTreeSet<(String, u64)>,
     pub moves: super::moves::Moves,
-    /// Whose each new key in the history is, when it was first heard, and its tag.
-    #[serde(default)]
-    new_keys: Vec<(KeyHolder, Time, u64)>,
-    /// The tags of the keys that roots have had before their present ones.
-    #[serde(default)]
-    former_root_keys: BTreeSet<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,10 +91,7 @@ impl State {
 
     /// Whether every certificate that a depot is known to have has been revoked.
     pub(super) fn is_shut_out(&self, depot: DepotId) -> bool {
-        // A backup has no facts of a depot that joined after it.
-        let last_seen = self.depot_facts(depot).map(|it| it.serial_tag);
-        let last_seen = last_seen.or_else(|| self.newest_key(KeyHolder::Depot(depot)).map(|it| it.1));
-        let last_seen = last_seen.map(|it| self.is_revoked_key(it));
+        let last_seen = self.depot_facts(depot).map(|it| self.is_revoked_key(it.serial_tag));
         let last_joined = self.joined(depot).last().map(|&serial| self.is_revoked(serial));
         last_seen.into_iter().chain(last_joined).reduce(|one, other| one && other) == Some(true)
     }
@@ -112,19 +100,8 @@ impl State {
         !self.hubs[hub as usize].has_links() && self.hub_facts(hub).is_some_and(|it| self.is_revoked_key(it.serial_tag))
     }
 
-    /// Whether a root is known to have had this key.
-    pub(super) fn is_root_key(&self, serial: u64) -> bool {
-        let Registry { roots, former_root_keys, .. } = &*self.registry;
-        roots.values().map(|it| &it.serial_tag).chain(former_root_keys).any(|&tag| is_tag_of(tag, serial))
-    }
-
     fn is_revoked_key(&self, serial_tag: u64) -> bool {
         self.revoked().any(|serial| is_tag_of(serial_tag, serial))
-    }
-
-    /// Of those in the history, with when it was first heard.
-    fn newest_key(&self, node: KeyHolder) -> Option<(Time, u64)> {
-        self.registry.new_keys.iter().filter(|it| it.0 == node).map(|it| (it.1, it.2)).max_by_key(|it| it.0)
     }
 
     pub(super) fn joins(&self) -> BTreeSet<(String, u64)> {
@@ -164,8 +141,7 @@ impl State {
                 Ok(())
             }
             RegistryChange::RootFacts { root, facts } => {
-                let (tag, known) = (facts.serial_tag, self.registry.roots.insert(root, facts));
-                self.registry.former_root_keys.extend(known.map(|it| it.serial_tag).filter(|&it| it != tag));
+                self.registry.roots.insert(root, facts);
                 Ok(())
             }
         };
@@ -210,46 +186,14 @@ impl State {
     pub(super) fn hear_facts(&mut self, hub: HubId, nodes: Vec<(String, NodeFacts)>) {
         for (name, mut facts) in nodes {
             if name == self.catalog.hubs[hub as usize].name {
-                self.enter_key_if_new(KeyHolder::Hub(hub), &facts);
                 self.registry.hubs.insert(hub, facts);
             } else if let Some(depot) = self.working_depot(&name) {
                 // A link outlives a renewal, so one hub may still know only the certificate from before.
                 let known =
                     self.registry.depots.get(&depot).filter(|known| is_tag_of(known.serial_tag, facts.serial_tag));
                 facts.expires = known.map_or(facts.expires, |known| known.expires.max(facts.expires));
-                self.enter_key_if_new(KeyHolder::Depot(depot), &facts);
                 self.registry.depots.insert(depot, facts);
             }
-        }
-    }
-
-    fn facts_mut(&mut self, node: KeyHolder) -> Option<&mut NodeFacts> {
-        match node {
-            KeyHolder::Hub(hub) => self.registry.hubs.get_mut(&hub),
-            KeyHolder::Depot(depot) => self.registry.depots.get_mut(&depot),
-        }
-    }
-
-    fn enter_key_if_new(&mut self, node: KeyHolder, facts: &NodeFacts) {
-        let serial_tag = facts.serial_tag;
-        if self.facts_mut(node).is_none_or(|known| is_tag_of(known.serial_tag, serial_tag))
-            || self.is_revoked_key(serial_tag)
-        {
-            return;
-        }
-        if self.registry.new_keys.iter().filter(|it| it.0 == node).count() < self.revoked().count() + SPARE_KEYS {
-            let time = self.ticked_at.max(self.newest_key(node).map(|it| it.0)).unwrap_or(0);
-            self.registry.new_keys.push((node, time, serial_tag));
-            self.record_new(String::new(), time, Act::NewKey { node, serial_tag });
-        }
-    }
-
-    /// Takes a key from the history, unless a newer one has been heard since the restore.
-    pub(super) fn recall_key(&mut self, node: KeyHolder, serial_tag: u64, time: Time) {
-        let has_newer = self.newest_key(node).is_some_and(|it| it.0 > time);
-        self.registry.new_keys.push((node, time, serial_tag));
-        if let Some(facts) = self.facts_mut(node).filter(|_| !has_newer) {
-            facts.serial_tag = serial_tag;
         }
     }
 }
@@ -258,6 +202,3 @@ impl State {
 fn is_tag_of(tag: u64, serial: u64) -> bool {
     tag == serial || tag == u64::from(serial as u16)
 }
-
-#[cfg(test)]
-mod tests;

@@ -93,7 +93,7 @@ impl State {
 
     /// Holds a depot to a release that its cursor lacks. A hub that lacked it may have welcomed the depot already, and has to do so again.
     pub(super) fn recall_release(&mut self, depot: DepotId, release: CoveredRelease) {
-        // A fork may bring it after a later one.
+        // Release 0.5.0 may have merged it into the history after a later one.
         if self.depots[depot as usize].release.as_ref().is_some_and(|known| known.version > release.version) {
             return;
         }

@@ -31,11 +31,11 @@ impl State {
         let cohort = &self.cohorts[&id];
         let hub = cohort.hub.expect("a linked cohort has a hub");
         let (link, (clock, transit)) = (self.link_of(cohort).expect("it came on the active link"), arrival);
-        if report.generation != cohort.generation() || self.may_know_better(hub) {
+        if report.generation != cohort.generation() {
             return; // The sync that voided it is on its way.
         }
-        if self.is_gathering() && !cohort.members.is_empty() {
-            return self.orphan(hub); // The roots have found themselves behind since they placed those depots.
+        if self.counts_nothing() && !cohort.members.is_empty() {
+            return self.orphan(hub); // Roots of an earlier release have found themselves behind since they placed those depots.
         }
         self.bring_up_to_date(id, &mut report);
         self.read_ahead(id, &report);
@@ -110,9 +110,6 @@ impl State {
             }
             if has_moved {
                 depot.ownership.cursor_moved(before, member.cursor, age <= STALE_AFTER, self.ticks);
-            }
-            if member.age < u16::MAX {
-                self.hear_after_restore(member.depot, age, has_moved);
             }
         }
         if report.members.iter().any(|member| !member.excursions.is_empty()) {

@@ -9,6 +9,7 @@ use tiertrack_query::{DepotId, Millis, SensorNo, Time};
 
 use super::State;
 use super::depots::List;
+use super::restore::Wait;
 
 /// A revival reaches this far ahead, so that a depot can cause only one for each sensor in that time.
 const AHEAD: Millis = 86_400_000;
@@ -24,14 +25,8 @@ impl State {
         let reach = |newest| if newest <= now + AHEAD / 2 { now + AHEAD } else { Time::MAX };
         let sensors = BTreeMap::from_iter(wanted.iter().filter(is_news).map(|&(no, newest)| (no, reach(newest))));
         sensors.is_empty()
-            || self.gathering.bars_changes
+            || self.restore.wait != Wait::None
             || self.change_unasked(now, Act::Revived { depot, sensors: sensors.into_iter().collect() })
-    }
-
-    /// Whether a retired depot's readings would count before its revival. An upgrade's wait bars changes, but not reports.
-    pub(super) fn would_miss_revival(&self, depot: DepotId) -> bool {
-        let is_upgrading = self.gathering.bars_changes && self.gathering.is_upgrade && !self.is_as_release_0_4;
-        is_upgrading && self.is_let_go(depot) && self.owes(depot) && !self.gone_with(depot).is_empty()
     }
 
     fn gone_with(&self, depot: DepotId) -> Vec<(SensorNo, Time)> {
@@ -54,12 +49,7 @@ impl State {
 
     /// Call before a retired depot that was let go is placed again.
     pub(super) fn revive_with_depot(&mut self, depot: DepotId) {
-        if self.is_as_release_0_4 {
-            return;
-        }
-        if self.gathering.bars_changes {
-            self.gathering.turned_up.insert(depot);
-        } else {
+        if !self.is_as_release_0_4 {
             self.revive(depot, &self.gone_with(depot));
         }
     }

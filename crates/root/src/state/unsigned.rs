@@ -9,6 +9,7 @@ use tiertrack_protocol::history::Act;
 use tiertrack_query::{DepotId, Millis, Problems, Time, rfc3339};
 
 use super::State;
+use super::restore::Wait;
 use crate::Outcome;
 
 /// Hubs of the earlier release may take reports for a while after the roots' data has been converted.
@@ -64,12 +65,11 @@ impl State {
         }
     }
 
-    /// Call at each tick. A converted folder waits for no hub, but roots that cover nothing may have yet to hear of an earlier founding.
-    /// A backup's upgrade waits only for the first hub, which shows whether the history is longer. Another may be away for weeks.
+    /// Call at each tick. Roots that cover nothing may have yet to hear of an earlier founding.
     pub(super) fn record_upgrade_of_folder(&mut self) {
         let covers_any = || self.depots.iter().any(|it| it.reported.cursor.covered_to().is_some());
-        let working_hubs = || self.catalog.hubs.iter().filter(|hub| !hub.retired).count();
-        let is_whole = || !self.is_gathering() && self.awaited_hubs().count() < working_hubs().max(1);
+        // Release 0.5.0 waited for a first hub.
+        let is_whole = || !self.counts_nothing() && (self.restore.wait == Wait::None || !self.restore.shown.is_empty());
         if self.has_unrecorded_upgrade && is_whole() && covers_any() {
             self.record_any_upgrade();
         }

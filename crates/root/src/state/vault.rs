@@ -5,12 +5,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Token;
 use tiertrack_protocol::answers::AuditEntry;
-use tiertrack_protocol::history::{Act, Block, Revocations};
-use tiertrack_query::{HubId, Time};
+use tiertrack_protocol::history::{Act, Revocations};
+use tiertrack_query::Time;
 
 use super::State;
 use super::founding::in_parts;
-use super::gathering::Gathering;
 use crate::vault::{Position, deflate, inflate};
 use crate::{Change, Command};
 
@@ -61,8 +60,8 @@ pub(super) struct VaultRecord {
     writer: (u64, u64),
     /// These roots were restored, and have yet to take the vault over from those that were lost.
     is_heir: bool,
-    /// The state came from the vault, and no node has shown that it lacked anything.
-    was_loaded: bool,
+    /// Some roots of this network have had a vault, or may have.
+    was_used: bool,
 }
 
 impl VaultRecord {
@@ -77,15 +76,20 @@ impl VaultRecord {
         // What it has applied since a load is no reason to prefer it to the vault.
         let position = if self.is_loaded() { Position { group: 1, ..Position::default() } } else { self.position };
         let (standing, writer) = (Standing::Unread, self.writer);
-        *self = VaultRecord { standing, position, writer, is_heir: true, ..VaultRecord::default() };
+        *self = VaultRecord { standing, position, writer, is_heir: true, was_used: self.was_used, failure: None };
+    }
+
+    pub fn note_use(&mut self) {
+        self.was_used = true;
     }
 
     pub fn is_loaded(&self) -> bool {
         matches!(self.standing, Standing::Loaded { .. })
     }
 
-    pub fn was_loaded(&self) -> bool {
-        self.was_loaded
+    /// What counts from now on does not follow from what the vault has.
+    pub fn note_epoch(&mut self) {
+        self.standing = if self.is_loaded() { Standing::Behind } else { self.standing };
     }
 
     pub fn hear_hubs(&mut self) {
@@ -126,12 +130,17 @@ impl State {
         self.vault.writer = (group.filter(|_| is_new).map_or(writer.0, |it| it.max(writer.0 + 1)), writer.1 + 1);
         match (standing, group) {
             (Standing::Whole | Standing::Loaded { .. }, Some(_)) => {}
+            // A backup from before its first vault learns of that from the history.
+            (Standing::None, Some(_)) if !self.vault.was_used && self.ticks > 0 => {
+                self.leave_the_vault(Standing::Behind)
+            }
             (Standing::None | Standing::Unread, Some(_)) => self.vault.standing = Standing::Behind,
             (Standing::None | Standing::Unread, None) => self.vault.standing = Standing::None,
             // The last leader may have shipped the end of a gap, and failed before that was applied.
             (_, Some(_)) => self.leave_the_vault(Standing::Behind),
             (_, None) => self.leave_the_vault(Standing::None),
         }
+        self.vault.was_used |= group.is_some();
     }
 
     /// Stands for the [`VaultStep::Reign`]s before some commands from the vault.
@@ -149,7 +158,7 @@ impl State {
             VaultStep::Failed(why) => self.vault.failure = Some(why),
             VaultStep::Whole => {
                 (self.vault.standing, self.vault.failure, self.vault.is_heir) = (Standing::Whole, None, false);
-                self.gather();
+                self.review_restore();
             }
         }
     }
@@ -157,7 +166,14 @@ impl State {
     fn leave_the_vault(&mut self, standing: Standing) {
         self.vault.standing = standing;
         self.record(self.entry(String::new(), self.ticked_at.unwrap_or(0), Act::Unshipped));
-        self.gather();
+        self.review_restore();
+    }
+
+    /// Call as an epoch begins. No vault from before it may pass for whole.
+    pub(super) fn disown_vaults(&mut self, time: Time) {
+        if self.vault.was_used {
+            self.record(self.entry(String::new(), time, Act::Unshipped));
+        }
     }
 
     pub(super) fn take_part_of_state(&mut self, number: usize, is_last: bool, bytes: Arc<[u8]>) {
@@ -168,11 +184,11 @@ impl State {
     }
 
     /// Call once the vault has been replayed.
-    pub(crate) fn go_on_from_the_vault(&mut self, group: u64, time: Time) {
+    pub(crate) fn go_on_from_the_vault(&mut self, group: u64, time: Time, accepts_an_epoch: bool) {
         let (standing, position) = (Standing::Loaded { has_heard_hubs: false }, self.vault.position);
         self.vault =
-            VaultRecord { standing, failure: None, position, writer: (group, 0), is_heir: true, was_loaded: true };
-        self.gathering.await_most_hubs();
+            VaultRecord { standing, failure: None, position, writer: (group, 0), is_heir: true, was_used: true };
+        self.await_most_hubs(accepts_an_epoch);
         self.pass_unknown_versions(time);
         self.access.record(AuditEntry { time, who: "the roots".into(), what: "loaded the vault".into() });
     }
@@ -186,35 +202,5 @@ impl State {
         let revoked = revocations.without(&known);
         changes.extend((revoked != Revocations::default()).then_some(Change::RevokeAgain(revoked)));
         changes.into_iter().for_each(|change| drop(self.change_at_once("restore".into(), time, change)));
-    }
-
-    /// Begins an epoch if these blocks, which a root has made, show that the vault was not whole.
-    pub(super) fn shows_a_gap(&mut self, blocks: &[Block]) -> bool {
-        let own = self.history();
-        let is_known = |block: &Block| {
-            own.place_for(block).and_then(|place| own.blocks().get(place)).is_some_and(|it| it.hash() == block.hash())
-        };
-        let proof = blocks.iter().find(|&block| self.vault.was_loaded && !is_known(block)).map(Block::tag);
-        proof.inspect(|tag| self.begin_epoch(tag ^ self.vault.writer.0)).is_some()
-    }
-
-    /// The vault has turned out to lack something, so this state is no better than a backup.
-    pub(crate) fn begin_epoch(&mut self, restore_id: u64) {
-        let standing = if self.vault.is_loaded() { Standing::Behind } else { self.vault.standing };
-        let (vault, time) =
-            (VaultRecord { standing, was_loaded: false, ..self.vault.clone() }, self.ticked_at.unwrap_or(0));
-        (0..self.hubs.len() as HubId).for_each(|hub| self.disconnect(hub));
-        self.branch(restore_id);
-        (self.vault, self.gathering) = (vault, Gathering::after_restore());
-        self.await_reports();
-        self.record_deferred();
-        let what = "began an epoch, since the vault lacks some of what the lost roots did".into();
-        self.access.record(AuditEntry { time, who: "the roots".into(), what });
-    }
-
-    /// Lost roots may have shown later versions, but none has ever applied a command for each microsecond since 1970.
-    fn pass_unknown_versions(&mut self, time: Time) {
-        self.skip_unrecorded_versions();
-        self.version = self.version.max((time.max(0) as u64).saturating_mul(1000).min(1 << 52));
     }
 }

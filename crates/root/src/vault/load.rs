@@ -2,7 +2,7 @@
 //!
 //! It only reads. So roots that are restored as a drill, and never hear from the hubs, leave the vault as it was.
 
-use tiertrack_protocol::history::Revocations;
+use tiertrack_protocol::history::{History, Revocations, head_of};
 use tiertrack_protocol::{Role, Token, TokenHash};
 use tiertrack_query::Time;
 
@@ -29,6 +29,9 @@ pub struct Heir {
     network: u64,
     tokens: Vec<(String, Token)>,
     revocations: Revocations,
+    accepts_an_epoch: bool,
+    /// The root's own file of the catalog's history.
+    file: History,
 }
 
 impl Heir {
@@ -41,7 +44,13 @@ impl Heir {
             network: state.history().head().first,
             tokens: state.tokens().map(|(name, it)| (name.to_owned(), it.token.clone())).collect(),
             revocations: state.revocations(),
+            accepts_an_epoch: state.vault() == Standing::Unread && !state.awaits_an_operator(),
+            file: History::default(),
         }
+    }
+
+    pub fn with_file(self, file: History) -> Heir {
+        Heir { file, ..self }
     }
 
     /// With the token that it would have been founded with.
@@ -84,27 +93,39 @@ impl Heir {
         if !self.may_be_behind(names) {
             return Ok(Vec::new());
         }
-        let Some((mut state, is_whole)) = replay(names, shelf)? else { return Ok(Vec::new()) };
+        let Some((mut state, is_whole)) = replay(names, shelf, &self.file)? else { return Ok(Vec::new()) };
         let is_anothers = !self.needs_the_vault() && state.history().head().first != self.network;
         // A backup of roots that had no vault has no place in its log. It may be from after they went back to an earlier release.
         let is_older = match self.position.group {
             0 => state.recorded_time() < self.ran_at,
             _ => state.vault_position() < self.position,
         };
-        if is_anothers || is_older {
+        let (file, own) = (head_of(self.file.whole()), state.history().head());
+        let lacks_some = file.first == own.first && !state.history().has(file);
+        // The roots had been shown a longer history, and an operator has chosen that.
+        let is_given_up = lacks_some && !self.file.has(own) && state.bars_changes() && self.needs_the_vault();
+        if is_anothers || is_older || is_given_up {
             return Ok(Vec::new());
         }
-        state.go_on_from_the_vault(Heir::group_after(names, time), time);
-        state.carry_over(&self.tokens, &self.revocations, time);
-        if !is_whole {
-            state.begin_epoch(restore_id);
+        state.go_on_from_the_vault(Heir::group_after(names, time), time, self.accepts_an_epoch);
+        let roll_forward = |state: &mut State| {
+            state.roll_forward(&self.file);
+            state.carry_over(&self.tokens, &self.revocations, time);
+        };
+        match is_whole && !lacks_some {
+            true => state.carry_over(&self.tokens, &self.revocations, time),
+            false => {
+                state.turn_into_epoch(restore_id, time, "the vault was behind when the roots were lost", roll_forward)
+            }
         }
         Ok(VaultStep::parts_of(&state))
     }
 }
 
 /// The state as far as the vault has it, and whether that is all that counted, for all that the vault can say.
-pub fn replay(names: &[Name], shelf: &mut impl Shelf) -> Result<Option<(State, bool)>, Unusable> {
+///
+/// Commands that were written just before a gap were applied after it. If their entries part from a root's `file`, they are left out.
+pub fn replay(names: &[Name], shelf: &mut impl Shelf, file: &History) -> Result<Option<(State, bool)>, Unusable> {
     let contents = &Contents::new(names);
     let newest_state = contents.states().next().unwrap_or_default();
     let last = contents.log_after(newest_state).next_back();
@@ -112,7 +133,7 @@ pub fn replay(names: &[Name], shelf: &mut impl Shelf) -> Result<Option<(State, b
     let wanted = if let Some(Claim::WholeTo(to)) = claim { to.max(newest_state) } else { newest_state };
     let mut first_failure = None;
     for start in contents.states().take(2) {
-        match replay_from(start, wanted, contents, shelf) {
+        match replay_from(start, wanted, contents, shelf, file) {
             Ok(state) => {
                 first_failure.inspect(|why| tracing::warn!("in the vault, {why}; using the state before it"));
                 let is_passed =
@@ -134,21 +155,34 @@ fn replay_from(
     wanted: Position,
     contents: &Contents,
     shelf: &mut impl Shelf,
+    file: &History,
 ) -> Result<State, Unusable> {
     let chain = contents.chain(start);
     let end = chain.last().map_or(start, |name| name.end());
     if end < wanted {
         return Err(Unusable::Missing(contents.lack(end, wanted)));
     }
-    let mut state = read_state(Name::State(start), &read_one(shelf, Name::State(start))?)?;
-    for (&name, bytes) in chain.iter().zip(shelf.read(&chain).map_err(Unusable::Store)?) {
-        state.replay_reign(name.end().reign);
-        read_log(name, &bytes)?.1.into_iter().for_each(|command| drop(state.apply(command)));
-        if state.vault_position() != name.end() {
-            return Err(Unusable::Damaged(name));
+    let (first, log) = (read_one(shelf, Name::State(start))?, shelf.read(&chain).map_err(Unusable::Store)?);
+    // Also gives how many objects leave a history that the file begins with.
+    let apply = |count: usize| {
+        let mut state = read_state(Name::State(start), &first)?;
+        let mut fitting = file.has(state.history().head()).then_some(0);
+        for (applied, (&name, bytes)) in (1..=count).zip(chain.iter().zip(&log)) {
+            state.replay_reign(name.end().reign);
+            read_log(name, bytes)?.1.into_iter().for_each(|command| drop(state.apply(command)));
+            if state.vault_position() != name.end() {
+                return Err(Unusable::Damaged(name));
+            }
+            fitting = if file.has(state.history().head()) { Some(applied) } else { fitting };
         }
+        Ok((state, fitting))
+    };
+    match apply(chain.len())? {
+        (state, Some(count)) if count < chain.len() && !state.history().has(head_of(file.whole())) => {
+            Ok(apply(count)?.0)
+        }
+        (state, _) => Ok(state),
     }
-    Ok(state)
 }
 
 fn read_one(shelf: &mut impl Shelf, name: Name) -> Result<Vec<u8>, Unusable> {

@@ -23,7 +23,9 @@ impl Store {
     }
 
     fn load(&self) -> Result<(State, bool), String> {
-        replay(&self.names(), &mut self.clone()).map_err(|why| why.to_string())?.ok_or("it is empty".into())
+        replay(&self.names(), &mut self.clone(), &Default::default())
+            .map_err(|why| why.to_string())?
+            .ok_or("it is empty".into())
     }
 }
 

@@ -73,6 +73,7 @@ fn retire_a_depot_that_never_ran(is_restored: bool) -> Vec<(Time, Time)> {
     let mut world = World::new(plan(), false).unwrap();
     (world.feeding, world.has_own_checker) = (false, true);
     play(&mut world, &[(Action::Kill { node: DEPOT }, 20_000), (Action::BackupRoots, 10_000)]);
+    world.add_vault();
     is_restored.then(|| play(&mut world, &[(Action::RestoreRoots, 30_000)]));
     play(&mut world, &[(Action::Retire { node: DEPOT }, 120_000)]);
     let Source { covered_to, lost, .. } = source(&mut world);
@@ -86,7 +87,6 @@ fn a_depot_that_never_ran_has_lost_nothing_when_it_is_retired() {
 }
 
 #[test]
-#[should_panic(expected = "it is listed as lost")]
-fn known_issue_a_depot_that_never_ran_is_listed_as_lost_if_it_is_retired_after_a_restore() {
+fn a_depot_that_never_ran_has_lost_nothing_when_it_is_retired_after_a_restore_from_a_vault() {
     assert_eq!(retire_a_depot_that_never_ran(true), [], "it is listed as lost");
 }

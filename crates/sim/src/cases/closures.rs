@@ -369,7 +369,6 @@ fn a_newer_query_has_the_readings_of_a_retired_depot_that_turns_up_while_a_hub_i
         read(&mut world, FRIDGE);
         play(&mut world, &[(Action::BackupRoots, 0), (Action::Kill { node: hub }, 0), (Action::RestoreRoots, 0)]);
         after(&mut world, MEND, 40_000);
-        assert!(world.control.state.is_gathering());
         after(&mut world, Action::Start { node: hub }, 90_000);
         assert_eq!(tallies(&world)[0], (1, 0));
         assert_eq!(total(&mut world), 1.0, "a newer query leaves it out");
@@ -400,7 +399,6 @@ fn turn_up_while_a_hub_is_awaited(meanwhile: impl FnOnce(&mut World)) -> f64 {
     read(&mut world, FRIDGE);
     play(&mut world, &[(Action::BackupRoots, 0), (Action::Kill { node: hub }, 0), (Action::RestoreRoots, 0)]);
     meanwhile(&mut world);
-    assert_eq!(world.control.state.awaited_hubs().count(), 1);
     after(&mut world, Action::Start { node: hub }, 90_000);
     assert_eq!(tallies(&world)[0], (1, 0));
     total(&mut world)
@@ -411,7 +409,7 @@ fn a_newer_query_has_a_retired_depot_that_turns_up_during_an_upgrades_wait() {
     let readings = turn_up_while_a_hub_is_awaited(|world| {
         world.control.state.note_upgrade();
         let upgraded = world.control.state.snapshot();
-        world.control.restore(&upgraded, None).unwrap();
+        world.control.restore(world.now, &upgraded, None).unwrap();
         after(world, MEND, 40_000);
     });
     assert_eq!(readings, 1.0, "a newer query leaves it out");

@@ -334,7 +334,7 @@ fn counted_after_both_backups() -> u64 {
     play(&mut world, &[(RESTORE, 0), (START, 40_000)]);
     assert_eq!(world.control.state.cursor(1).readings, 4);
     play(&mut world, &[(Action::Kill { node: Node::Root(0) }, 0)]);
-    world.control.restore(&snapshot, Some(77)).unwrap();
+    world.control.restore(world.now, &snapshot, Some(77)).unwrap();
     play(&mut world, &[(Action::Start { node: Node::Root(0) }, 120_000)]);
     assert!(!world.control.answers(world.now, None).unwrap().sources[1].stale);
     world.control.state.cursor(1).readings

@@ -214,7 +214,7 @@ fn a_period_confirms_a_run_at_a_quiet_depot_though_restored_roots_give_its_fleet
         read(&mut world, 0, WARM, 15_000);
         let fleet = world.control.state.cursor(1).fleet;
         let hub = Node::Hub(0);
-        world.histories.may_be_lost = true;
+        (world.histories.may_be_lost, world.control.next_file) = (true, Some(Default::default()));
         play(&mut world, &[(Action::Kill { node: hub }, 0), (Action::RestoreRoots, 30_000)]);
         let change = Change::GiveUpOnHubs(vec![hub.to_string()]);
         world.control.administer(world.now, Command::Admin { who: "operator".into(), time: 0, change }, None);
@@ -466,7 +466,7 @@ fn the_runs_of_a_deleted_rule_are_listed_again_after_a_restore_and_a_lost_disk()
 #[test]
 fn readings_keep_their_labels_if_the_disk_is_lost_between_two_steps_of_a_catch_up() {
     let mut between = 0;
-    for (millis, loss) in (0..9000).step_by(200).zip([WIPE, RESTORE].into_iter().cycle()) {
+    for (millis, loss) in (0..9000).step_by(100).zip([WIPE, RESTORE].into_iter().cycle()) {
         let by_kind = Question { group_by: [Column::Kind].into(), ..fixtures::count(DAY) };
         let mut world = hushed(Plan { questions: [("q0".into(), by_kind)].into(), ..plan() });
         put_rule(&mut world, 6000);
@@ -721,8 +721,7 @@ fn an_old_images_warm_readings_are_in_an_excursion_though_a_relabel_has_cut_a_ru
 }
 
 #[test]
-#[should_panic(expected = "a restore has changed an old image's runs")]
-fn known_issue_a_restore_joins_two_runs_of_an_old_image_or_moves_the_firsts_end() {
+fn a_restore_from_a_vault_keeps_two_runs_of_an_old_image_apart() {
     let mut world = with_an_image(None, true);
     world.has_own_checker = true;
     play(&mut world, &[(RELABEL, 20_000), (Action::BackupRoots, 1000)]);
@@ -732,18 +731,19 @@ fn known_issue_a_restore_joins_two_runs_of_an_old_image_or_moves_the_firsts_end(
     }
     let before = listed(&world);
     assert!(matches!(before[..], [(_, Some(_), true), (_, Some(_), true)]), "{before:?}");
+    world.add_vault();
     play(&mut world, &[(Action::RestoreRoots, 90_000)]);
     assert_eq!(listed(&world), before, "a restore has changed an old image's runs");
 }
 
 #[test]
-#[should_panic(expected = "a restore has moved the relabel's cut")]
-fn known_issue_a_restore_moves_a_relabels_cut_to_an_old_images_cold_reading() {
+fn a_restore_from_a_vault_keeps_a_relabels_cut_before_an_old_images_cold_reading() {
     let mut world = with_an_image_and_a_run();
     play(&mut world, &[(Action::BackupRoots, 1000), (RELABEL, 20_000)]);
     read_as_the_image(&mut world, &[COLD]);
     let before = listed(&world);
     assert!(matches!(before[..], [(_, Some(_), true)]), "{before:?}");
+    world.add_vault();
     play(&mut world, &[(Action::RestoreRoots, 90_000)]);
     assert_eq!(listed(&world), before, "a restore has moved the relabel's cut");
 }

@@ -1,8 +1,10 @@
 //! Plans in which the roots go back past changes of the fleet. The first sensor starts as a thermometer.
 
+use tiertrack_protocol::history::History;
 use tiertrack_root::{Change, Command, Outcome};
 
 use crate::action::Action;
+use crate::control::VaultFault;
 use crate::rewinds::Step::{ApplyAgain, Backup, Column, Fault, Hush, Move, Relabel, RelabelDepot, Restore, StartAnew};
 use crate::rewinds::{Rewinds, Step, run_seed, run_seed_with_columns};
 use crate::roster::{Node, REGIONS};
@@ -24,17 +26,6 @@ fn readings_of_sensors_that_a_restore_forgot_count_under_their_own_labels() {
     let changes = [relabel(1), Move { sensor: 1, depot: 2 }, Relabel { sensor: 5, kind: 0 }];
     let steps = [&[Backup][..], &changes, &[RelabelDepot { depot: 1, region: 2 }, Restore(0), ApplyAgain]].concat();
     play(&steps).come_to_rest().unwrap();
-}
-
-#[test]
-fn a_backup_brings_back_a_change_that_no_hub_had_and_that_an_older_backup_lost() {
-    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
-    let change = RelabelDepot { depot: 0, region: 2 };
-    let mut rewinds = play(&[first, second, change, Backup, Restore(1), Fault(Action::Heal), Fault(Action::Heal)]);
-    assert_eq!(rewinds.world.control.state.catalog().fleet_version, 0);
-    rewinds.after(Restore(0), 25_000).unwrap();
-    rewinds.come_to_rest().unwrap();
-    assert_eq!(rewinds.fleet.depots[0].labels[0], REGIONS[2]);
 }
 
 #[test]
@@ -194,75 +185,63 @@ fn administer(Rewinds { world, .. }: &mut Rewinds, change: Change) {
     world.control.administer(world.now, Command::Admin { who: "operator".into(), time, change }, None);
 }
 
-/// The shift writes notes all the while. The second restore hears first from the hub that alone had the relabel.
-#[test]
-fn notes_and_revocations_do_not_displace_the_changes_of_a_hub_that_was_given_up() {
-    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
-    let back = HUBS.map(|node| Fault(Action::Start { node }));
-    for steps in [&[back[0]][..], &[second, back[0]], &[second, Restore(0), back[0], back[1]]] {
-        let mut rewinds = play(&[Backup, Backup, second, relabel(1), first, Restore(0), back[1]]);
-        administer(&mut rewinds, Change::RevokeCertificate { serial: 77 });
-        give_up(&mut rewinds);
-        rewinds.run_for(25_000).unwrap();
-        steps.iter().for_each(|&step| rewinds.after(step, 40_000).unwrap());
-        let state = &rewinds.world.control.state;
-        assert_eq!((state.catalog().fleet_version, state.is_revoked(77), held(&rewinds)), (1, true, vec![]));
-        assert!(!state.is_catching_up());
-        rewinds.world.histories.may_be_lost = false;
-        rewinds.world.run_for(1000).unwrap();
-    }
+/// Restores the last backup at a root that has no history.
+fn restore_on_a_new_machine(rewinds: &mut Rewinds) {
+    (rewinds.world.control.next_file, rewinds.world.histories.may_be_lost) = (Some(History::default()), true);
+    rewinds.after(Restore(0), 40_000).unwrap();
+}
+
+fn stale(rewinds: &mut Rewinds) -> Vec<bool> {
+    rewinds.answers().unwrap().sources.iter().map(|source| source.stale).collect()
 }
 
 #[test]
-fn what_was_confirmed_while_a_hub_was_awaited_outlives_a_second_restore() {
-    let mut rewinds = play(&[Backup, Fault(Action::Kill { node: HUBS[0] })]);
-    let backup = rewinds.world.control.state.snapshot();
-    rewinds.after(Restore(0), 25_000).unwrap();
+fn an_epoch_counts_at_once_whichever_nodes_are_away_and_gives_no_answer_until_it_is_accepted() {
+    let away = [Fault(Action::Kill { node: HUBS[1] }), Fault(Action::cut(Node::Depot(1), None))];
+    let mut rewinds = play(&[Backup, relabel(1), away[0], away[1]]);
+    let version = rewinds.answers().unwrap().version;
+    rewinds.world.histories.has_no_operator = true;
+    rewinds.after(Restore(0), 30_000).unwrap();
+    assert!(rewinds.world.control.state.withholds_answers() && rewinds.answers().unwrap().version > version);
+    assert_eq!(stale(&mut rewinds), [false, true, false]);
+    rewinds.after(Fault(Action::Heal), 60_000).unwrap();
+    assert!(rewinds.world.control.state.withholds_answers());
+    administer(&mut rewinds, Change::CallItARestore);
+    rewinds.run_for(1000).unwrap();
+    assert!(!rewinds.world.control.state.withholds_answers());
+    rewinds.world.histories.has_no_operator = false;
+    rewinds.come_to_rest().unwrap();
+}
+
+#[test]
+fn hubs_that_have_more_bar_changes_until_the_roots_are_restored_with_their_history() {
+    let mut rewinds = play(&[Backup, relabel(1)]);
     administer(&mut rewinds, Change::RevokeCertificate { serial: 77 });
-    rewinds.run_for(10_000).and_then(|()| rewinds.restore(backup, true)).unwrap();
-    rewinds.come_to_rest().unwrap();
-    assert!(rewinds.world.control.state.is_revoked(77));
-}
-
-/// Each restores a backup whose last entry reached no hub.
-#[test]
-fn seeds_whose_backups_have_parted_from_the_hubs_come_to_rest() {
-    for seed in [825_956, 831_105] {
-        run_seed(seed, false).expect("it has such a world").unwrap();
-    }
-}
-
-#[test]
-fn changes_and_reports_wait_for_the_last_hub() {
-    let mut rewinds = play(&[Backup, relabel(1), Fault(Action::Kill { node: HUBS[1] }), Restore(0)]);
-    assert_eq!(awaited(&rewinds), [("h1", false)]);
-    assert!(rewinds.answers().unwrap().sources.iter().all(|source| source.stale && source.fleet == 0));
+    rewinds.run_for(15_000).unwrap();
+    let kept = rewinds.world.histories.at_hubs[&0].clone();
+    (rewinds.world.control.next_file, rewinds.world.histories.may_be_lost) = (Some(History::default()), true);
+    rewinds.after(Restore(0), 0).and_then(|()| rewinds.world.run_for(40_000)).unwrap();
+    assert_eq!((awaited(&rewinds), held(&rewinds)), (vec![("h0", true), ("h1", true)], vec![0]));
+    assert!(rewinds.world.control.state.is_revoked(77) && rewinds.world.histories.at_hubs[&0] == kept);
     let change = Command::Admin { who: "operator".into(), time: 0, change: Change::DeleteQuery { name: "top".into() } };
-    assert_eq!(rewinds.world.control.state.duplicate().apply(change).outcome, Outcome::Awaiting(vec!["h1".into()]));
-    rewinds.come_to_rest().unwrap();
-}
+    assert!(matches!(rewinds.world.control.state.duplicate().apply(change).outcome, Outcome::Awaiting(_)));
 
-#[test]
-fn every_depot_is_stale_and_none_is_held_until_the_one_hub_that_has_its_fleet_is_back() {
-    let ([first, second], back) =
-        (HUBS.map(|node| Fault(Action::Kill { node })), Fault(Action::Start { node: HUBS[1] }));
-    let mut rewinds = play(&[Backup, second, relabel(1), first, Restore(0), back, Backup]);
-    assert_eq!(held(&rewinds), [0; 0]);
-    assert!(rewinds.answers().unwrap().sources.iter().all(|source| source.stale));
-    rewinds.come_to_rest().unwrap();
-    assert_eq!(held(&rewinds), [0; 0]);
+    rewinds.world.control.next_file = Some(kept);
+    rewinds.after(Restore(0), 0).and_then(|()| rewinds.come_to_rest()).unwrap();
+    assert_eq!(rewinds.world.control.state.catalog().fleet_version, 1);
 }
 
 /// The two fleets have one version, and their sensors the same names and numbers.
 #[test]
 fn a_relabel_after_a_restore_is_not_taken_for_another_that_was_given_up_on() {
     let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
-    let mut rewinds = play(&[Backup, relabel(1), first, second, Restore(0)]);
+    let mut rewinds = play(&[Backup, relabel(1), first, second]);
+    restore_on_a_new_machine(&mut rewinds);
     give_up(&mut rewinds);
     let covered = rewinds.world.control.state.cursor(0);
     [Hush(Some(0)), relabel(2), Fault(Action::Heal)].into_iter().for_each(|step| rewinds.after(step, 100_000).unwrap());
     assert_eq!((held(&rewinds), rewinds.world.control.state.cursor(0)), (vec![0], covered));
-    assert!(rewinds.answers().unwrap().sources.iter().map(|source| source.stale).eq([true, false, false]));
+    assert_eq!(stale(&mut rewinds), [true, false, false]);
     let own = rewinds.world.control.state.history().head();
     assert!(rewinds.world.histories.at_hubs.values().all(|history| history.head() == own));
 }
@@ -270,67 +249,49 @@ fn a_relabel_after_a_restore_is_not_taken_for_another_that_was_given_up_on() {
 /// The change that is lost touched no sensor. Its version then goes to a relabel.
 #[test]
 fn a_depot_whose_sensors_a_lost_change_left_alone_carries_on() {
-    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
-    let mut rewinds = play(&[Backup, Step::ToggleColumn, first, second, Restore(0)]);
+    let mut rewinds = play(&[Backup, Step::ToggleColumn]);
+    restore_on_a_new_machine(&mut rewinds);
     give_up(&mut rewinds);
-    [Fault(Action::Heal), relabel(1)].into_iter().for_each(|step| rewinds.after(step, 40_000).unwrap());
-    rewinds.come_to_rest().unwrap();
+    rewinds.after(relabel(1), 40_000).and_then(|()| rewinds.come_to_rest()).unwrap();
 }
 
-/// The second hub comes back with a change that was given up on, and reaches the next restored roots first.
-#[test]
-fn a_hub_keeps_a_history_that_has_parted_from_the_roots_until_it_is_given_up_on() {
-    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
-    let back = HUBS.map(|node| Fault(Action::Start { node }));
-    let mut rewinds = play(&[Backup, first, Step::ToggleColumn, second, Restore(0)]);
-    give_up(&mut rewinds);
-    [back[0], relabel(1), first].into_iter().for_each(|step| rewinds.after(step, 40_000).unwrap());
-    let kept = &rewinds.world.histories.at_hubs;
-    let true_one = kept[&0].head();
-    assert!(rewinds.world.control.state.history().has(true_one) && crate::histories::conflict(&kept[&0], &kept[&1]));
-    [Restore(0), back[1], back[0]].into_iter().for_each(|step| rewinds.after(step, 40_000).unwrap());
-    assert_eq!((awaited(&rewinds), held(&rewinds)), (vec![("h0", true)], vec![]));
-    assert_eq!(rewinds.world.histories.at_hubs[&0].head(), true_one);
-
-    [second, Restore(0)].into_iter().for_each(|step| rewinds.after(step, 40_000).unwrap());
-    give_up(&mut rewinds);
-    rewinds.come_to_rest().unwrap();
-}
-
-/// The newer backup's change never reached a hub, and they were given another in its place.
-#[test]
-fn a_backup_that_has_parted_from_every_hub_names_them_and_counts_again_once_they_are_given_up() {
-    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
-    let mut rewinds = play(&[first, second, Step::ToggleColumn, Backup]);
-    rewinds.world.histories.may_be_lost = true;
-    [Restore(1), Fault(Action::Heal), Fault(Action::Heal)]
-        .into_iter()
-        .for_each(|it| rewinds.after(it, 25_000).unwrap());
-    administer(&mut rewinds, Change::DeleteQuery { name: "top".into() });
-    [Fault(Action::Heal), Restore(0)].into_iter().for_each(|step| rewinds.after(step, 25_000).unwrap());
-    assert_eq!(awaited(&rewinds), [("h0", true), ("h1", true)]);
-    give_up(&mut rewinds);
-    rewinds.run_for(29_000).unwrap();
-    assert!(rewinds.answers().unwrap().sources.iter().all(|source| !source.stale));
+fn with_a_vault(steps: &[Step]) -> Rewinds {
+    let mut rewinds = Rewinds::with_vault(0, false, Some(100)).unwrap();
+    rewinds.world.histories.has_no_operator = true;
+    steps.iter().for_each(|&step| rewinds.after(step, 25_000).unwrap());
+    rewinds
 }
 
 #[test]
-fn answers_wait_for_the_last_depot_and_come_within_30_s_of_its_path() {
-    let mut rewinds = play(&[Backup, relabel(1), Fault(Action::cut(Node::Depot(2), None)), Restore(0), Backup]);
-    assert!(rewinds.world.control.state.depots_to_catch_up().eq(["d2"]));
-    rewinds.after(Fault(Action::Heal), 30_000).unwrap();
-    assert!(!rewinds.world.control.state.is_catching_up());
-}
-
-#[test]
-fn answers_come_within_30_s_of_the_last_hub_however_long_it_was_away() {
+fn a_whole_vault_answers_within_30_s_of_over_half_the_hubs_however_long_they_were_away_and_awaits_no_depot() {
     for away in [0, 7000, 100_000, 1_000_000] {
-        let mut rewinds = play(&[Backup, relabel(1), Fault(Action::Kill { node: HUBS[1] }), Restore(0)]);
+        let gone = [HUBS[1], Node::Depot(1)].map(|node| Fault(Action::Kill { node }));
+        let mut rewinds = with_a_vault(&[Backup, relabel(1), gone[0], gone[1], Restore(0)]);
         rewinds.run_for(away).unwrap();
-        assert!(rewinds.world.control.state.is_catching_up());
+        assert_eq!(awaited(&rewinds), [("h1", false)]);
         rewinds.after(Fault(Action::Start { node: HUBS[1] }), 30_000).unwrap();
-        assert!(!rewinds.world.control.state.is_catching_up(), "{away}");
+        assert!(!rewinds.world.control.state.withholds_answers(), "{away}");
+        assert_eq!(stale(&mut rewinds), [false, true, false]);
+        rewinds.come_to_rest().unwrap();
     }
+}
+
+/// The roots have no file, and the one hub that heard of the gap is away and is given up.
+#[test]
+fn a_gap_that_only_a_late_hub_knows_of_begins_an_epoch_when_that_links() {
+    let (fail, [first, second]) =
+        (Action::SetVault { fault: VaultFault::Down }, HUBS.map(|node| Action::Kill { node }));
+    let mut rewinds = with_a_vault(&[Backup, Fault(first), Fault(fail), Fault(second)]);
+    rewinds.world.set_vault(VaultFault::Well);
+    restore_on_a_new_machine(&mut rewinds);
+    rewinds.world.histories.forget_answers();
+    rewinds.world.control.give_up(rewinds.world.now, &HUBS[1..]);
+    rewinds.after(Fault(Action::Start { node: HUBS[0] }), 60_000).unwrap();
+    assert!(!rewinds.world.control.state.withholds_answers());
+    rewinds.after(Fault(Action::Start { node: HUBS[1] }), 30_000).unwrap();
+    assert!(rewinds.world.control.state.awaits_an_operator());
+    give_up(&mut rewinds);
+    rewinds.come_to_rest().unwrap();
 }
 
 #[test]

@@ -148,6 +148,7 @@ fn with_nothing_to_spare() -> World {
 fn the_roots_hear_of_a_held_depot_though_there_is_never_budget_to_spare() {
     let mut world = with_nothing_to_spare();
     (world.has_own_checker, world.histories.may_be_lost) = (true, true);
+    world.control.next_file = Some(Default::default());
     play(&mut world, &[(Action::Relabel { depot: 1, sensor: 1 }, 60_000), (Action::Kill { node: HOME }, 0)]);
     after(&mut world, Action::RestoreRoots, 5000);
     give_up_on(&mut world, HOME, 1000);
@@ -161,9 +162,11 @@ fn a_history_that_is_waiting_for_credit_is_not_asked_for_again() {
     let mut world = with_nothing_to_spare();
     world.has_own_checker = true;
     (0..8).for_each(|seed| after(&mut world, Action::PutRule { number: 0, seed }, 20_000));
+    world.control.next_file = Some(Default::default());
     after(&mut world, Action::RestoreRoots, 0);
     let mut wanted = Vec::new();
-    while world.control.state.awaited_hubs().next().is_some() {
+    while world.control.state.awaited_hubs().next().is_none() {
+        assert!(world.now < 3_600_000, "it has not been read");
         let before = world.movements.largest_held();
         world.run_for(10).unwrap();
         wanted.extend(Some(world.movements.largest_held()).filter(|&it| it != before));

@@ -134,16 +134,16 @@ fn what_a_hub_remembers_resets_a_depot_only_once() {
 }
 
 #[test]
-#[should_panic(expected = "coverage has moved back")]
-fn known_issue_a_restore_moves_back_the_coverage_of_a_lost_disk_whose_log_was_ahead() {
+fn a_restore_from_a_vault_keeps_the_coverage_of_a_lost_disk_whose_log_was_ahead() {
     let mut world = network(1);
+    world.add_vault();
     take_image(&mut world);
     after(&mut world, Action::Reboot { depot: 0, error: 900_000 }, 20_000);
     let before = world.control.state.cursor(0).time;
     play(&mut world, &[(RESTORE, 0), (Action::RestoreRoots, 0)]);
     play(&mut world, &[(Action::SetClock { node: DEPOT, error: 0 }, 0), (START, 45_000)]);
     let state = &world.control.state;
-    assert!(state.is_catching_up() || state.cursor(0).time >= before, "coverage has moved back");
+    assert!(!state.withholds_answers() && state.cursor(0).time >= before, "coverage has moved back");
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn readings_that_went_to_a_clone_count_once_though_it_was_switched_off_before_it
 
 /// An idle clone is covered past three readings that the depot takes while it is cut off. The clone is switched off, and the depot links.
 fn assert_readings_count_after_an_idle_clones_coverage(is_restored: bool) {
-    let mut world = hushed(plan());
+    let mut world = hushed(Plan { vault: is_restored.then_some(100), ..plan() });
     read(&mut world, 0, 1, 5000);
     play(&mut world, &[(Action::BackupRoots, 5000), (CUT, 0), (DISPLACE, 45_000)]);
     (2..5).for_each(|value| read(&mut world, 0, value, 1000));
@@ -64,14 +64,12 @@ fn readings_count_after_the_coverage_that_an_idle_clone_gave() {
 }
 
 #[test]
-#[should_panic(expected = "readings are dated inside coverage that was published without them")]
-fn known_issue_a_restore_dates_a_clones_readings_inside_coverage_that_was_published_without_them() {
+fn they_do_after_a_restore_from_a_vault_too() {
     assert_readings_count_after_an_idle_clones_coverage(true);
 }
 
 #[test]
-#[should_panic(expected = "a restore moved the version back")]
-fn known_issue_a_restore_moves_the_version_back() {
+fn an_epoch_does_not_move_the_version_back() {
     let mut world = running(plan());
     after(&mut world, Action::BackupRoots, 300_000);
     let (version, covered_to) = (world.control.state.version(), source(&mut world).covered_to);

@@ -114,7 +114,7 @@ fn an_upgrade_neither_opens_an_excursion_that_a_relabel_had_cut_nor_joins_the_ne
     world.control.state.part_stays_at_relabels();
     let converted = world.control.state.snapshot();
     play(&mut world, &[(Action::Kill { node: ROOT }, 0)]);
-    world.control.restore(&converted, None).unwrap();
+    world.control.restore(world.now, &converted, None).unwrap();
     play(&mut world, &[(Action::Start { node: ROOT }, 60_000)]);
     assert_eq!(source(&mut world).fleet, world.control.state.catalog().fleet_version);
     assert!(world.control.state.excursions().get(id).unwrap().is_cut, "it is open again");

@@ -59,8 +59,8 @@ pub struct Vault {
     wake_at: Instant,
     /// By reign, what its leader had not seen applied, and how many commands came before that.
     left_over: BTreeMap<u64, LeftOver>,
-    /// What the roots have had since they lost their disks, until a leader has read the vault.
-    pub restored: Option<Heir>,
+    /// What the roots have had since they lost their disks, until a leader has read the vault. It comes with whether that was whole.
+    pub restored: Option<(Heir, bool)>,
     /// Since when it has had a leader, and no fault.
     pub well_since: Option<Instant>,
     pub loads: u64,
@@ -200,8 +200,8 @@ impl ControlRoom {
     /// whether there was none. The vault's state must then be the very same.
     pub fn follow_the_vault(&mut self, at: Instant) -> Result<bool> {
         let vault = self.vault.as_mut().context("there is no vault")?;
-        let loaded =
-            replay(&vault.objects.names(), &mut vault.objects).map_err(|why| anyhow!("a vault is unusable: {why}"))?;
+        let loaded = replay(&vault.objects.names(), &mut vault.objects, &Default::default())
+            .map_err(|why| anyhow!("a vault is unusable: {why}"))?;
         let (mut loaded, _) = loaded.filter(|it| it.1).context("a whole vault is not taken for whole")?;
         let (own, end) = (self.state.vault_position(), loaded.vault_position());
         if matches!(self.state.vault(), Standing::Loaded { .. }) && end <= own {
@@ -227,7 +227,7 @@ impl ControlRoom {
     /// The first leader after a restore reads the vault. Returns whether that has given it a state.
     pub fn load_the_vault(&mut self, at: Instant) -> Result<bool> {
         let vault = self.vault.as_mut().context("there is no vault")?;
-        let (heir, names) = (vault.restored.take().context("no disk was lost")?, vault.objects.names());
+        let ((heir, _), names) = (vault.restored.take().context("no disk was lost")?, vault.objects.names());
         let parts = heir.inherit(&names, &mut vault.objects, EPOCH + at, vault.rng.u64(1..));
         let parts = parts.map_err(|why| anyhow!("a vault is unusable: {why}"))?;
         let has_state = !parts.is_empty();

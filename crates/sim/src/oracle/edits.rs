@@ -136,7 +136,6 @@ impl Oracle {
         self.undone = self.made.drain(backup.made.len()..).chain(self.undone.drain(..)).collect();
         Oracle {
             watches: self.watches,
-            version: self.version,
             heard: self.heard,
             at_roots: self.at_roots,
             fleet: self.fleet,

@@ -27,7 +27,7 @@ pub struct Args {
     tokens: backup::TokenArgs,
     // Ends a 503 that would otherwise last until the last depot is back. Off because coverage then moves back for the depots
     // that are still away. Turn it on when one of them cannot be upgraded or reached soon. See journal/migrating-a-folder.md.
-    /// Let coverage move back to a root's last snapshot, and wait for no depot. With no PATH, end the wait of running roots, after a restore too.
+    /// Let coverage move back to a root's last snapshot, and wait for no depot. With no PATH, end the wait of running roots, or accept their epoch.
     #[arg(long)]
     call_it_a_restore: bool,
     // Lets every change be made before any depot has reported. Off because going back would then lose such a change, and all later
@@ -77,6 +77,7 @@ fn tell_running_roots(args: &Args) -> anyhow::Result<()> {
 fn stop_waiting(client: &ClientArgs) -> anyhow::Result<()> {
     let reply = client.connect()?.post("/api/v1/migration/restore", &serde_json::json!({}))?;
     match serde_json::from_value::<Vec<String>>(reply["depots"].clone())?.join(", ") {
+        depots if depots.is_empty() && reply["epoch"] == true => println!("the roots answer again"),
         depots if depots.is_empty() => println!("the roots were waiting for no depot"),
         depots => println!("the roots answer again; coverage has moved back for {depots}"),
     }

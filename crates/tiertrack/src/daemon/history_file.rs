@@ -36,25 +36,7 @@ impl HistoryFile {
 
     /// Also returns what it has, up to any damage. The rest comes back from the roots.
     pub fn open(tls: &Path) -> (HistoryFile, History) {
-        HistoryFile::open_at(HistoryFile::path_in(tls))
-    }
-
-    /// The same for the file that a root keeps while it awaits a hub. That may lack anything, but has all that was confirmed meanwhile.
-    pub fn open_interim(tls: &Path) -> (HistoryFile, History) {
-        HistoryFile::open_at(tls.join("history.interim"))
-    }
-
-    /// If that fails, the next start finds only entries that the roots have.
-    pub fn remove(&mut self) {
-        fs::remove_file(&self.path).ok();
-        (self.head, self.last, self.length) = (Head::default(), None, 0);
-    }
-
-    pub fn head(&self) -> Head {
-        self.head
-    }
-
-    fn open_at(path: PathBuf) -> (HistoryFile, History) {
+        let path = HistoryFile::path_in(tls);
         let mut history = History::default();
         let bytes = crate::unreadable::read(&path).unwrap_or_default();
         let mut rest = bytes.strip_prefix(HEADING).unwrap_or_default();

@@ -385,7 +385,7 @@ fn restored_roots_get_back_from_the_history_each_window_that_was_made_or_ended()
     change(&mut state, 20, Change::Maintain(Maintenance::End("10-900".into())));
     [30, 31].into_iter().for_each(|second| change(&mut state, second, window(30..50)));
     restored.branch(7);
-    restored.apply(Command::History(state.history().blocks().to_vec()));
+    restored.roll_forward(state.history());
     let windows = Vec::from_iter(restored.excursions.maintenance().iter().map(|it| (it.from, it.to)));
     assert_eq!(windows, [(at(10), at(20)), (at(30), at(50))]);
     assert_eq!(restored.excursions.maintenance(), state.excursions.maintenance());
@@ -492,20 +492,6 @@ fn a_note_that_is_made_in_a_maintenance_stops_no_page_for_readings_that_are_date
 }
 
 #[test]
-#[should_panic(expected = "it is another alert")]
-fn known_issue_restored_roots_page_again_if_a_column_has_been_added() {
-    let mut wider = fleet("spare");
-    wider.sensor_labels.push("make".into());
-    wider.sensors[0].labels.push("acme".into());
-    let (mut first, mut restored, events) = (founded(), founded(), [event(15, Stage::Confirmed(at(10)))]);
-    report(&mut first, 0, 15, &events);
-    [&mut first, &mut restored].into_iter().for_each(|it| change(it, 20, Change::ApplyFleet(wider.clone().into())));
-    report(&mut restored, 0, 30, &events);
-    let [first, again] = [first, restored].map(|it| it.excursions.notices().next().unwrap().1.labels.clone());
-    assert_eq!(first, again, "it is another alert");
-}
-
-#[test]
 fn the_list_asks_for_a_new_note_once_a_maintenance_has_ended() {
     let waiting = |notes| Story { notes, ..warm(35..999) }.under(30..60).play().1.excursions.unacknowledged();
     assert_eq!([waiting(vec![50]), waiting(vec![50, 70])], [1, 0]);
@@ -561,26 +547,6 @@ fn a_repeated_note_outlives_a_restore_but_still_stops_no_page_that_has_not_been_
 }
 
 #[test]
-#[should_panic(expected = "it is another alert")]
-fn known_issue_restored_roots_page_again_if_a_severity_has_been_edited() {
-    let (mut state, events) = (founded(), [event(15, Stage::Confirmed(at(10)))]);
-    report(&mut state, 0, 15, &events);
-    let text = RuleText { severity: Some("warning".into()), ..state.catalog.rules.get(0).unwrap().text.clone() };
-    change(&mut state, 20, Change::PutRule { name: "r".into(), text });
-    let again = owed_after_restore(&state, &events, true).remove(0).0;
-    assert_eq!(state.excursions.notices().next().unwrap().1.severity, again.severity, "it is another alert");
-}
-
-#[test]
-#[should_panic(expected = "it pages again")]
-fn known_issue_restored_roots_page_again_for_an_excursion_that_is_over() {
-    let (pages, state) = warm(10..20).play();
-    assert_eq!(pages, [15]);
-    let events = [event(15, Stage::Confirmed(at(10))), event(20, Stage::Ended(at(20)))];
-    assert!(owed_after_restore(&state, &events, true).iter().all(|it| it.1.is_paid), "it pages again");
-}
-
-#[test]
 fn a_page_keeps_its_identity_and_its_answer_once_its_window_has_made_room_for_another() {
     for (notes, is_taken) in [(vec![], false), (vec![50], false), (vec![70], true)] {
         let (_, mut state) = Story { notes, ..warm(35..999) }.under(5..10).under(30..60).play();
@@ -617,39 +583,6 @@ fn only_the_unit_that_a_probe_was_in_when_it_warmed_explains_that() {
             });
         assert_eq!(Vec::from_iter(pages), [1, 0, 0, 1], "under number {own}");
     }
-}
-
-#[test]
-#[should_panic(expected = "the repeat is undone")]
-fn known_issue_a_restore_undoes_a_note_that_is_repeated_just_after_a_maintenance() {
-    let (mut state, id) = (founded(), ExcursionId { start: at(10), depot: 0, sensor: 0, rule: 0 });
-    let events = [event(15, Stage::Confirmed(at(10)))];
-    let note = || Change::Acknowledge { ids: vec![id], note: "mine".into(), seen_at: None };
-    report(&mut state, 0, 15, &events);
-    change(&mut state, 20, note());
-    change(&mut state, 30, window(30..50));
-    change(&mut state, 51, note());
-    state.review_notes(at(52));
-    let noticed_at = [(id, at(50))].into();
-    state.take_delivered(Delivered { time: at(60), fired: vec![id], resolved: Vec::new(), noticed_at });
-    assert!(state.pages().owed(at(LAST)).any(|it| it.2.is_taken));
-    assert!(owed_after_restore(&state, &events, true)[0].1.is_taken, "the repeat is undone");
-}
-
-/// Roots with an open excursion whose only note is from their first maintenance. The other windows were over by 40 s.
-fn noted_in_the_first_of(others: impl Iterator<Item = Range<Time>>) -> State {
-    let (_, mut state) = Story { notes: vec![50], ..warm(35..999) }.under(30..60).play();
-    others.for_each(|it| change(&mut state, LAST, window(it)));
-    assert!(state.pages().owed(at(LAST)).any(|it| !it.2.is_taken));
-    state
-}
-
-#[test]
-#[should_panic(expected = "its note counts")]
-fn known_issue_restored_roots_drop_a_window_that_a_page_rests_on() {
-    let state = noted_in_the_first_of((-1000..0).map(|from| from..from + 1));
-    let owed = owed_after_restore(&state, &[event(40, Stage::Confirmed(at(35)))], true);
-    assert!(!owed[0].1.is_taken, "its note counts");
 }
 
 /// An open excursion is escalated unless its page is held or taken. Here the page that follows the maintenance does not yet count as sent.

@@ -29,7 +29,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     };
     output.print(reply, |CatalogStatus { version, changes, awaited }| {
         let line = |AwaitedHub { hub, differs }| match differs {
-            true => format!("waiting for {hub}, which holds changes that do not follow from the roots'\n"),
+            true => format!("waiting for {hub}, which has more of the history than the roots\n"),
             false => format!("waiting for {hub}, which may hold more\n"),
         };
         format!("the catalog has version {version}, after {changes} changes\n")

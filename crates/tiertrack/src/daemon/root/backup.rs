@@ -10,9 +10,9 @@ use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use ring::digest::{SHA256, digest};
-use tiertrack_protocol::history::{History, Revocations, head_of};
+use tiertrack_protocol::history::{History, Revocations};
 use tiertrack_protocol::{Role as TokenRole, Token};
-use tiertrack_root::{Change, Command, Outcome, State, TokenEntry};
+use tiertrack_root::{Change, Outcome, State, TokenEntry};
 
 use crate::daemon::history_file::HistoryFile;
 use crate::files::{self, Readers};
@@ -46,9 +46,9 @@ pub struct RestoreArgs {
     /// That root's --tls folder.
     #[arg(long, value_name = "DIR")]
     pub tls: PathBuf,
-    // Gives answers at once, where they would wait for the last depot. Off because they then cover less than they had, and windows
-    // that were settled are open again. Turn it on when some depot is known to be away for long. See journal/restores-wait.md.
-    /// Answer at once, from the backup's coverage. Without this, answers get 503 until every depot has reported again.
+    // Spares a second command. Off because answers then cover less than they had, and windows that were settled are open again, with
+    // nobody having seen that the vault was not whole. Turn it on where there is no vault. See journal/epochs.md.
+    /// If there is no whole vault, answer all the same. Without this, answers then get 503 until `migrate --call-it-a-restore`.
     #[arg(long)]
     pub let_coverage_go_back: bool,
     /// The backup was taken just before the roots were stopped. Coverage stood still by then if it shows no hub as linked.
@@ -78,23 +78,27 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let backup = fs::read(&args.file).with_context(unusable)?;
     let mut state = open(&backup).with_context(unusable)?;
     let is_last = args.is_upgrade && (args.let_coverage_go_back || !state.has_a_linked_hub());
-    if args.is_upgrade && !is_last {
-        eprintln!(
-            "a hub was running when this backup was taken, so the roots will wait for every node, as after a restore"
-        );
-    }
     state.branch(rand::random());
+    let (snapshot, file) = (&backup[HEADING.len() + 32..], HistoryFile::open(&args.tls).1);
+    let (revoked, has_record) = recorded_revocations(&state, snapshot, &file, &args.tls)?;
+    let (is_last, time) = (!state.roll_forward(&file) && is_last, crate::clock::now().wall.to_time());
     if is_last {
         state.note_upgrade();
-    } else if !args.let_coverage_go_back {
-        state.await_reports();
+    } else {
+        state.declare_epoch(time, "the roots have been restored from a backup");
     }
-    let snapshot = &backup[HEADING.len() + 32..];
-    let (revoked, has_record) = roll_forward(&mut state, snapshot, &args.tls)?;
+    if args.let_coverage_go_back {
+        state.accept_epoch("restore".to_owned(), time);
+    } else if args.is_upgrade && !is_last {
+        eprintln!(
+            "the roots went on after this backup, so answers get 503 until `{}`",
+            tiertrack_root::alarms::STOP_WAITING
+        );
+    }
     let needs_record = tiertrack_migrate::root::recorded_revocations(snapshot);
     let (admin, notes) = keep_revoked(&mut state, &args, revoked, (has_record, needs_record))?;
     if has_record && !is_last && !args.tokens.trust_backup {
-        state.rely_on(&args.name);
+        state.await_witnesses();
     }
     let (version, state) = (state.version(), state.snapshot());
     let rollback_marker = super::rollback_marker(&args.tls);
@@ -144,26 +148,13 @@ pub(crate) fn give_to_owner_of(keys: &Path, paths: impl Iterator<Item = PathBuf>
     Ok(())
 }
 
-/// Makes again the changes in the root's own history. Returns all that is known there to be revoked, and whether that is of this network:
-/// a new machine that has been started once has a history too, but of the network that it founded.
-fn roll_forward(state: &mut State, snapshot: &[u8], tls: &Path) -> io::Result<(Revocations, bool)> {
-    let own = HistoryFile::open(tls).1;
-    take_all(state, &own);
-    let interim = HistoryFile::open_interim(tls).1;
-    if interim.head().first == state.history().head().first {
-        take_all(state, &interim);
-    }
+/// All that the root's own history has as revoked, and whether that is of this network: a new machine that has been started once has a
+/// history too, but of the network that it founded.
+fn recorded_revocations(state: &State, snapshot: &[u8], own: &History, tls: &Path) -> io::Result<(Revocations, bool)> {
     let [founded_at, of_backup] =
-        [&own, state.history()].map(|it| it.entries().next().flatten().map(|first| first.time));
+        [own, state.history()].map(|it| it.entries().next().flatten().map(|first| first.time));
     let (earlier, has_earlier) = tiertrack_migrate::revocations::recorded(tls, state, snapshot)?.unwrap_or_default();
     Ok((own.revocations().with(earlier), has_earlier || founded_at == of_backup))
-}
-
-fn take_all(state: &mut State, file: &History) {
-    let (head, mut last) = (head_of(file.whole()), None);
-    while let Some(from) = state.lacks(head).filter(|&from| last.replace(from) != Some(from)) {
-        state.apply(Command::HistoryOf(head, file.whole()[from..].to_vec()));
-    }
 }
 
 /// Ends what has been revoked or used since the backup, or may have been. Gives the new token if any, and what to tell the operator.

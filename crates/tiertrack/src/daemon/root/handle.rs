@@ -155,7 +155,7 @@ impl Root {
         let sure = self.pass_barrier().await?;
         if self.glance(State::is_founded).await {
             self.clock.lock().check().map_err(ApiError::unavailable)?;
-            self.history.be_offered().await?;
+            self.history.be_shown().await?;
         }
         let (time, leaders, reader) = (self.time(), self.leader_clocks(), self.reader.clone());
         match self.glance(move |state| (state.is_founded(), reader.lock().can_judge(state, time, &leaders))).await {
@@ -217,8 +217,8 @@ impl Root {
                 "no change can be made until the restored roots have written their state to the vault",
             )),
             Outcome::Awaiting(hubs) => Err(ApiError::unavailable(format!(
-                "no change can be made until the roots have all those from before they were restored, and these hubs may hold \
-                 some: {}. Connect them, or name any that is gone for good with `tiertrack catalog give-up`",
+                "no change can be made while these hubs may hold some that the restored roots lack: {}. `tiertrack catalog status` \
+                 says more, and `tiertrack catalog give-up` does without them",
                 hubs.join(", ")
             ))),
             Outcome::MayGoBack => Err(ApiError::unavailable(

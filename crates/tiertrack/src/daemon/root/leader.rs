@@ -214,7 +214,7 @@ impl Leadership {
                 command @ (Command::Alarms(_)
                 | Command::Registry(_)
                 | Command::Delivered(_)
-                | Command::HistoryOf(..)
+                | Command::LongerHistory(_)
                 | Command::HistoryShown { .. }),
             )) => queue.push(command, Some(question.reply)),
             _ => {}

@@ -154,7 +154,7 @@ impl Root {
 
     /// Says that a certificate is not revoked. See [`vouching`].
     async fn vouch(&self, serial: u64, nonce: u128) -> Result<Issued, ApiError> {
-        self.history.be_offered().await?;
+        self.history.be_shown().await?;
         if self.read(move |state| state.is_revoked(serial)).await {
             return Err(ApiError::forbidden("it has been revoked"));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tiertrack_group::Leader;
-use tiertrack_protocol::history::Revocations;
+use tiertrack_protocol::history::History;
 use tiertrack_protocol::{TokenHash, Tuning};
 use tiertrack_query::Time;
 use tiertrack_root::vault::{Heir, Name, Standing, Unusable, VaultStep};
@@ -40,16 +40,19 @@ impl Founding {
     }
 
     /// It takes seconds for a large fleet.
-    fn commands(&self, revoked: &Revocations, time: impl FnOnce() -> Time) -> anyhow::Result<Vec<Command>> {
+    fn commands(&self, file: &History, time: impl FnOnce() -> Time) -> anyhow::Result<Vec<Command>> {
         let admin = self.admin()?;
-        ensure!(!revoked.tokens.contains(&admin), "the token in --token-file has been revoked; put a new one there");
+        ensure!(
+            !file.revocations().tokens.contains(&admin),
+            "the token in --token-file has been revoked; put a new one there"
+        );
         let catalog = {
             let folder = tiertrack_query::Founding::read(&self.fleet)?;
             folder.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
             Box::new(folder.catalog)
         };
         State::check_founding(&catalog)?;
-        Ok(Command::Found { catalog, tuning: self.tuning, admin, time: time() }.founding_parts())
+        Ok(State::founding_commands(Command::Found { catalog, tuning: self.tuning, admin, time: time() }, file))
     }
 }
 
@@ -88,7 +91,7 @@ impl Succession {
         }
         let mut commands = if is_founded { Vec::new() } else { self.found(root).await? };
         let group = self.vault.is_some().then(|| Heir::group_after(&listed, root.now().wall.to_time()));
-        if group.is_some() || standing != Standing::None {
+        if group.is_some() || standing != Standing::None || !is_founded {
             commands.push(Command::Vault(VaultStep::Reign { group }));
         }
         let may_lead = propose(root, leader, commands).await && root.glance(State::is_founded).await;
@@ -103,7 +106,8 @@ impl Succession {
         root: &Root,
         is_founded: bool,
     ) -> anyhow::Result<Result<(Vec<Name>, Vec<Command>), Unusable>> {
-        let (mut heir, time) = (root.read(Heir::of).await, root.now().wall.to_time());
+        let (mut heir, time) =
+            (root.read(Heir::of).await.with_file(root.history.read().await), root.now().wall.to_time());
         if let Some(founding) = self.founding.as_ref().filter(|_| !is_founded) {
             heir = heir.with_founder(founding.admin().context("cannot found the network")?, time);
         }
@@ -121,8 +125,8 @@ impl Succession {
 
     async fn found(&self, root: &Root) -> anyhow::Result<Vec<Command>> {
         let founding = self.founding.clone().context("the network is new: give --fleet and --token-file")?;
-        let (revoked, root) = (root.history.revocations().await, root.clone());
-        let parts = blocking(move || founding.commands(&revoked, || root.now().wall.to_time())).await;
+        let (file, root) = (root.history.read().await, root.clone());
+        let parts = blocking(move || founding.commands(&file, || root.now().wall.to_time())).await;
         parts.context("cannot found the network")
     }
 }

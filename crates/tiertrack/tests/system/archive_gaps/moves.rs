@@ -78,6 +78,7 @@ fn so_is_a_stay_between_founding_the_roots_anew_and_a_move() {
         network.wipe("r1");
         network.empty_vault();
         network.restart("r1");
+        crate::roots::rolling_forward::accept_epoch(network);
     };
     a_stay_under_new_roots_is_named_while_its_depot_is_away(found_anew, move_to_a_third_depot);
 }

@@ -49,7 +49,8 @@ fn the_hubs_histories_roll_an_early_backup_forward() {
         ROOTS.into_iter().for_each(|root| wipe_for_sample(&mut upgrade.network, root));
         let (root, file) = (upgrade.network.node("r1"), sample.join("early.backup"));
         let [file, data, tls] = [&file, &root.data, &root.tls].map(|path| path.to_str().unwrap());
-        succeeded(tiertrack(["restore", file, "--name", "r1", "--data", data, "--tls", tls, "--trust-backup"]));
+        fs::copy(upgrade.network.node("h1").tls.join("history"), root.tls.join("history")).unwrap();
+        succeeded(tiertrack(["restore", file, "--name", "r1", "--data", data, "--tls", tls, "--let-coverage-go-back"]));
         upgrade.start(&[&ROOTS[..], &HUBS].concat());
 
         let root = upgrade.network.api("r1");

@@ -200,7 +200,7 @@ fn every_earlier_backup_is_restored_and_its_depots_carry_on() {
     for sample in samples().into_iter().filter(|sample| sample.join("roots.backup").exists()) {
         let expected = Expected::of(&sample);
         let mut network = Network::start_with(|fleet| copy(&sample.join("fleet"), fleet), &["--no-sensors"]);
-        HUBS.into_iter().for_each(|hub| network.kill(hub));
+        HUBS.into_iter().for_each(|hub| wipe_for_sample(&mut network, hub));
         DEPOTS.into_iter().chain(["r1"]).for_each(|node| network.wipe(node));
         migrate_backup(&network, &sample);
         network.token = expected.token.clone();

@@ -95,7 +95,7 @@ impl Upgrade {
     fn await_refusal(&self, root: &str, depots: &str) {
         eventually(&format!("{root} waits for just {depots}"), || {
             let refusal = self.network.api(root).get(ALL).expect_err("coverage has moved back").to_string();
-            refusal.contains(&format!("or migration: {depots}.")).then_some(())
+            refusal.contains(&format!("the migration: {depots}.")).then_some(())
         });
         self.network.await_ready(root);
     }

@@ -1,7 +1,7 @@
 //! Three roots lose leaders, disks and each other, while readings pour in and every root is watched.
 
 mod damage;
-mod restored_waits;
+mod epochs;
 mod revocations;
 pub mod rolling_forward;
 mod vault;
@@ -315,6 +315,7 @@ fn a_backup_founds_the_group_again_and_depots_make_up_the_rest() {
     ROOTS.into_iter().for_each(|root| network.restart(root));
     ROOTS.into_iter().for_each(|root| network.await_ready(root));
 
+    rolling_forward::accept_epoch(&network);
     network.kill("r2");
     assert_eq!(network.await_value("total", network.log("d2", "t2", 100.0)), Some(112.0));
     network.await_source("d1", "counts each reading once", |source| source["readings"] == 2);

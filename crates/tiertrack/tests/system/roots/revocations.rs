@@ -85,8 +85,6 @@ fn restore_a_root_that_missed_a_revocation(also_down: &[&str]) -> (Network, Stri
 fn a_revocation_that_the_restored_root_missed_comes_back_from_the_hubs() {
     let (mut network, leaver) = restore_a_root_that_missed_a_revocation(&[]);
     network.restart("r1");
-    let heard = |status: serde_json::Value| status["awaited"] == json!([]);
-    until("every hub has been heard", || network.api("r1").get("/api/v1/catalog").is_ok_and(heard));
     assert_eq!(status_for(&network, &leaver), 401, "a revoked token works again");
 }
 
@@ -117,32 +115,36 @@ fn a_restored_root_takes_no_token_on_the_word_of_a_hub_that_may_have_missed_its_
     ["r1", "h2"].into_iter().for_each(|node| network.restart(node));
     let client = Client::new(&network.node("r1").http, &leaver);
     until("h2 has been heard", || {
-        let refused = client.get("/api/v1/tokens").expect_err("a revoked token works again");
-        format!("{refused:#}").contains("these hubs: h1.")
+        assert!(client.get("/api/v1/tokens").is_err(), "a revoked token works again");
+        network.is_ready("h2")
     });
+    assert_eq!(refusal(client.get("/api/v1/tokens")), 503);
     network.restart("h1");
     assert_eq!(status_for(&network, &leaver), 401, "a revoked token works again");
 }
 
 #[test]
-#[should_panic(expected = "a revoked token works again")]
-fn known_issue_a_revoked_token_works_if_most_roots_have_lost_their_history_and_the_first_hub_missed_it_too() {
+fn a_revoked_token_does_not_work_though_most_roots_have_lost_their_history_and_the_first_hub_missed_it_too() {
     let (mut network, leaver) = restore_a_root_that_missed_a_revocation(&["h2"]);
     network.kill("h1");
     ["r2", "r3"].into_iter().for_each(|root| fs::remove_file(network.node(root).tls.join("history")).unwrap());
     ["r1", "r2", "r3", "h2"].into_iter().for_each(|node| network.restart(node));
-    network.await_ready("r1");
+    ["r1", "r2", "r3", "h2"].into_iter().for_each(|node| network.await_ready(node));
+    assert_eq!(refusal(Client::new(&network.node("r1").http, &leaver).get("/api/v1/tokens")), 503);
+    network.restart("h1");
     assert_eq!(status_for(&network, &leaver), 401, "a revoked token works again");
 }
 
 #[test]
-fn a_second_restore_keeps_a_revocation_that_no_hub_has_heard_of_though_the_root_has_no_history() {
+fn a_second_restore_keeps_a_revocation_that_no_hub_has_heard_of_though_the_root_had_no_history() {
     let mut network = Network::start_without_vault();
     succeeded(network.cli("r1", &["backup", "saved"]));
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     for expected in [json!([]), json!([{"serial": 77}])] {
         network.wipe("r1");
-        fs::remove_file(network.node("r1").tls.join("history")).ok();
+        if expected == json!([]) {
+            fs::remove_file(network.node("r1").tls.join("history")).unwrap();
+        }
         succeeded(restore(&network, &["--trust-backup"]));
         network.restart("r1");
         assert_eq!(eventually("r1 answers", || network.api("r1").get("/api/v1/revocations").ok()), expected);

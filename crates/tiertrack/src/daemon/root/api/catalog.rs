@@ -24,7 +24,7 @@ pub(crate) struct CatalogStatus {
 #[derive(Serialize, Deserialize, ToSchema)]
 pub(crate) struct AwaitedHub {
     pub hub: String,
-    /// It has been heard, and holds changes that do not follow from the roots'.
+    /// It has been heard, and has more of the history than the roots.
     pub differs: bool,
 }
 

@@ -1,4 +1,4 @@
-//! The wait for depots that follows a restore, or a migration from a root's folder.
+//! Answers that are withheld after a restore, or a migration from a root's folder.
 
 use axum::Json;
 use axum::extract::State;
@@ -13,40 +13,41 @@ use crate::daemon::root::Root;
 use crate::http::ApiError;
 
 /// What `/-/ready` adds meanwhile.
-pub(crate) const CATCHING_UP: &str = "answers are waiting for depots to catch up";
+pub(crate) const CATCHING_UP: &str = "answers are withheld after a restore or an upgrade";
 /// Enough for a hub's worth of depots, and still a line that can be read.
 const MOST_NAMED: usize = 50;
 
 impl Root {
     /// Fails while an answer would move coverage back. Call once the root is sure.
     pub(in crate::daemon::root) async fn be_caught_up(&self) -> Result<(), ApiError> {
-        let why =
-            self.glance(|state| (state.is_catching_up() || state.is_resuming()).then(|| why_no_answer(state))).await;
+        let why = self.glance(|state| state.withholds_answers().then(|| why_no_answer(state))).await;
         why.map_or(Ok(()), |why| Err(ApiError::unavailable(why)))
     }
 }
 
 fn why_no_answer(state: &tiertrack_root::State) -> String {
-    let hubs = match first_few(state.awaited_hubs().map(|(hub, _)| hub)) {
-        _ if state.vault() == (Standing::Loaded { has_heard_hubs: true }) => {
-            return "the restored roots are writing their state to the vault".to_owned();
-        }
-        hubs if state.is_resuming() => {
-            return format!(
-                "the roots have loaded the vault, and are waiting for over half the hubs to show that it was whole. Connect these, or \
-                 name any that is gone for good with `tiertrack catalog give-up`: {hubs}"
-            );
-        }
-        hubs if hubs.is_empty() => hubs,
-        hubs => format!(
-            ". No depot can report until these hubs have been heard, or named with `tiertrack catalog give-up`: {hubs}"
-        ),
-    };
+    if state.vault() == (Standing::Loaded { has_heard_hubs: true }) {
+        return "the restored roots are writing their state to the vault".to_owned();
+    }
     match first_few(state.depots_to_catch_up()) {
-        depots if depots.is_empty() => format!("every depot has caught up; waiting for the last rows{hubs}"),
+        _ if state.is_resuming() => format!(
+            "the roots have loaded the vault, and are waiting for over half the hubs to show that it was whole. Connect these, or \
+             name any that is gone for good with `tiertrack catalog give-up`: {}",
+            first_few(state.awaited_hubs().map(|(hub, _)| hub))
+        ),
+        depots if state.awaits_an_operator() => format!(
+            "the roots were restored without a whole vault, so an epoch has begun, and coverage has gone back. Accept that with \
+             `{STOP_WAITING}`. {}",
+            if depots.is_empty() {
+                "Every depot has reported again".into()
+            } else {
+                format!("These depots have yet to report again: {depots}.")
+            }
+        ),
+        depots if depots.is_empty() => "every depot has caught up; waiting for the last rows".to_owned(),
         depots => format!(
-            "waiting for depots to send again what had been covered before the restore or migration: {depots}. Upgrade and connect \
-             them, or let their coverage move back with `{STOP_WAITING}`{hubs}"
+            "waiting for depots to send again what had been covered before the migration: {depots}. Upgrade and connect them, or \
+             let their coverage move back with `{STOP_WAITING}`"
         ),
     }
 }
@@ -67,15 +68,17 @@ fn awaited(state: &tiertrack_root::State) -> Vec<String> {
 pub(super) struct GivenUp {
     /// The depots that were still awaited, whose coverage has moved back.
     depots: Vec<String>,
+    /// Whether an epoch was awaiting this.
+    epoch: bool,
 }
 
-/// Ends the wait for depots that follows a restore, or a migration from a root's folder.
+/// Accepts an epoch, or ends the wait for depots that follows a migration from a root's folder.
 ///
 /// The roots then answer at once. Coverage moves back for the depots that have yet to catch up.
 #[utoipa::path(post, path = "/api/v1/migration/restore",
     responses((status = 200, body = GivenUp), (status = "default", body = Refusal)))]
 pub(super) async fn call_it_a_restore(State(root): State<Root>, Admin(who): Admin) -> Result<Json<GivenUp>, ApiError> {
-    let depots = root.glance(awaited).await;
+    let (depots, epoch) = root.glance(|state| (awaited(state), state.awaits_an_operator())).await;
     root.change(&who, Change::CallItARestore).await?;
-    Ok(Json(GivenUp { depots }))
+    Ok(Json(GivenUp { depots, epoch }))
 }

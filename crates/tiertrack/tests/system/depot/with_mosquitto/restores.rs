@@ -6,7 +6,10 @@ fn restore(network: &mut Network) {
     network.wipe("r1");
     network.empty_vault();
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
-    succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
+    succeeded(
+        network
+            .cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls, "--let-coverage-go-back"]),
+    );
     network.restart("r1");
     network.await_ready("r1");
     let time = now();
@@ -95,7 +98,10 @@ fn a_mapping_from_before_a_restore_gives_way_to_one_that_was_applied_since() {
     network.wipe("r1");
     network.empty_vault();
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
-    succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
+    succeeded(
+        network
+            .cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls, "--let-coverage-go-back"]),
+    );
     network.restart("r1");
     network.await_ready("r1");
     map(&network, "new");
@@ -153,6 +159,7 @@ fn found_anew_from_an_older_folder() -> (Network, Mosquitto) {
     network.empty_vault();
     network.node_mut("r1").command.push("--trust-disk".into());
     network.restart("r1");
+    crate::roots::rolling_forward::accept_epoch(&network);
     (network, broker)
 }
 
@@ -163,14 +170,12 @@ fn start_the_hubs(network: &mut Network) {
 }
 
 #[test]
-fn applying_that_folder_before_any_depot_is_back_is_refused_and_not_taken_for_no_change() {
+fn applying_that_folder_before_any_depot_is_back_is_not_taken_for_no_change() {
     let (mut network, mut broker) = found_anew_from_an_older_folder();
     network.await_ready("r1");
-    let apply = |network: &Network| network.cli("r1", &["fleet", "apply", "fleet", "--yes"]);
-    let early = apply(&network);
-    assert!(!early.status.success() && String::from_utf8_lossy(&early.stderr).contains("h1"), "{early:?}");
+    let said = succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    assert!(said.contains("change mappings"), "the root's own history has the newer mapping: {said}");
     start_the_hubs(&mut network);
-    until("it is applied", || apply(&network).status.success());
     until("the old topic is read", || {
         broker.publish("old", 2);
         logged_values(&network).contains(&2)
