@@ -46,4 +46,8 @@ Safety then needs no conditional write at all. Objects are still created only if
 
 ## What it gained
 
-Of the 39 open plans that had a restore, 32 passed under all 24 timings as soon as they were given a vault, with no judge told of the restore.
+Of the 39 open plans that had a restore, 32 passed under all 24 timings as soon as they were given a vault, with no judge told of the restore. 15 that had misstated something are now in `fixed`, with a vault. Those that were only late stay open, since their causes were never traced.
+
+## What it costs
+
+The demo wrote 112 objects of 32,876 bytes in all in 30 s, to a folder. Its state was 55 KB. In the state machine's own test, a command waits 100 to 121 ms at 100 ms a write. Lag and recovery have not been measured on real processes, and no state of the national fleet's size has been shipped.
