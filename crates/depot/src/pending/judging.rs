@@ -143,9 +143,11 @@ impl<L: Log> Depot<L> {
         let retired_at = self
             .retired_at(self.numbering.relabels.last(no))
             .filter(|_| self.numbering.working(self.name_of(no)).is_none());
+        // No earlier depot's answer can make one count that is dated after its sensor was retired.
+        let checked_to = |came: Time| (came + reach).min(retired_at.unwrap_or(Time::MAX).max(came));
         [
             (Wait::MovedAway, if stay.is_some_and(|it| it.left.is_some()) { can_judge_to } else { -1 }),
-            (Wait::MovedHere, stay.and_then(|it| it.came).map_or(-1, |came| came + reach).min(can_judge_to)),
+            (Wait::MovedHere, stay.and_then(|it| it.came).map_or(-1, checked_to).min(can_judge_to)),
             (Wait::Hole, newest_in_gap.min(can_judge_to)),
             (Wait::Judging, retired_at.map_or(can_judge_to, |at| at.min(can_judge_to))),
             (Wait::Retired, can_judge_to),

@@ -45,6 +45,8 @@ pub struct Scene {
     pub losses: u32,
     pub excuses_known_issues: bool,
     has_branches: bool,
+    /// When each depot last came to its broker.
+    connected_at: [Time; DEPOTS],
     /// Each with when it was applied.
     placings: Vec<(Time, Placing)>,
     pub messages: Vec<Message>,
@@ -75,6 +77,7 @@ impl Scene {
             losses,
             excuses_known_issues: false,
             has_branches: false,
+            connected_at: [0; DEPOTS],
             placings,
             messages,
             requests,
@@ -268,13 +271,16 @@ impl Scene {
             if !is_open || self.rng.u32(0..10) > 0 {
                 return Ok(());
             }
+            self.connected_at[depot] = self.now();
             self.doors.entry(node).or_default().connect(self.world.site(node), at);
         }
         for (message, publication) in self.brokers[depot].send() {
-            let Message { way, value, .. } = self.messages[message];
+            let Message { way, value, sent_at, .. } = self.messages[message];
             let is_like = |it: &Message| (it.way, it.value) == (way, value);
             // The last connection may have ended before it came, or before it was logged.
-            if publication.is_marked && self.brokers[depot].reuses_ids && self.messages[..message].iter().any(is_like) {
+            // A change on a new connection also looks like what a broker sends again after a crash.
+            let may_be_again = publication.is_marked || way == Way::Changes && sent_at <= self.connected_at[depot];
+            if may_be_again && self.brokers[depot].reuses_ids && self.messages[..message].iter().any(is_like) {
                 self.messages[message].excuses.push(Excuse::IdReused);
             }
             if self.is_lost() {
@@ -365,13 +371,18 @@ impl Scene {
             self.act(Action::StopCopy { depot })?;
         }
         self.act(Action::Heal)?;
-        let mut quiet_since = self.now();
+        let (healed_at, mut quiet_since) = (self.now(), self.now());
         for _ in 0..600 {
             self.run_for(1000)?;
             let sources = self.world.control.answers(self.world.now, None)?.sources;
+            // What a cut-off depot took of a retired device waits for an operator. Any other that is still pending is missed as lost.
+            let may_be_pending = self.now() > healed_at + 120_000 && self.placing().devices.contains(&None);
             let is_settled = |(depot, it): (usize, &tiertrack_protocol::answers::Source)| {
                 let log = self.world.sites[depot].log();
-                it.pending == 0 && !it.stale && it.covered_to >= log.tip().last_logged_at() && log.gaps().is_empty()
+                (it.pending == 0 || may_be_pending)
+                    && !it.stale
+                    && it.covered_to >= log.tip().last_logged_at()
+                    && log.gaps().is_empty()
             };
             if !(self.requests.is_empty()
                 && self.brokers.iter().all(Broker::is_empty)
@@ -394,6 +405,7 @@ impl Scene {
             let (way, sent_at) = (self.messages[no].way as usize, self.messages[no].sent_at);
             let changes = self.placings.windows(2).filter(|it| it[0].1.devices[way] != it[1].1.devices[way]);
             let times = Vec::from_iter(changes.map(|it| it[1].0).filter(|&it| it > sent_at - AROUND_A_CHANGE));
+            self.messages[no].may_count |= times.iter().any(|it| (came_at..came_at + AROUND_A_CHANGE).contains(it));
             let is_known_issue = self.excuses_known_issues && times.len() > 1 && times[0] <= came_at;
             self.messages[no].excuses.extend(is_known_issue.then_some(Excuse::KeptAfterAMove));
         }
