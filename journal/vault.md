@@ -46,7 +46,7 @@ Safety then needs no conditional write at all. Objects are still created only if
 
 ## What it gained
 
-Of the 39 open plans that had a restore, 32 passed under all 24 timings as soon as they were given a vault, with no judge told of the restore. 15 that had misstated something are now in `fixed`, with a vault. Those that were only late stay open, since their causes were never traced.
+Of the 39 open plans that had a restore, 32 passed under all 24 timings as soon as they were given a vault, with no judge told of the restore. 15 that had misstated something are now in `fixed`, with a vault. Those that were only late stay open, since their causes were never traced. The 17 scripts that had shown bugs of restores from outside all pass on real processes.
 
 ## What it costs
 
