@@ -27,7 +27,7 @@ Roots must answer within 30 s of having a majority, most of their clocks right a
 
 ## The run
 
-`bench chaos --variant harsh --workload hard --hubs 3 --seconds 300 --seed 7101`, which had ended at d0097, was judged. It had a debug build, and a load of 130 to 230 on 32 cores, so its times mean little. The other run was not repeated.
+`bench chaos --variant harsh --workload hard --hubs 3 --seconds 300 --seed 7101`, which had ended at d0097, was judged. It had a debug build, and a load of 130 to 230 on 32 cores, so its times mean little.
 
 It had no violation of counts, bounds, resets, coverage or the archive, in 2,788,797 readings and 350,126 rows. The restore came while all three roots' clocks were wrong, and nothing went back.
 Some hub was throttled for 96% of the time, which explains most of what it did find:
@@ -38,3 +38,12 @@ Some hub was throttled for 96% of the time, which explains most of what it did f
 | No alarm named d0004's clock, or d0093's copy | The first was stale for most of its two minutes, and the second throughout. That the limit held back what raises the alarms is a guess |
 | 12 depots' lists differed from the roots' | The first had a note that the roots lacked 200 s after it was written. Its disk showed it as taken when the run ended, so it was late and not lost. At least four others still had notes to send. Notes have since been given a pace of their own |
 | Three answers' `time` was off, the first by 654 ms | All roots had just rebooted, one with a clock 1.5 s slow. Clocks within 2 s agree, so we guess that its time was taken. The checker excuses only a majority of wrong clocks, and was left so |
+
+The other run, of the standard workload with `--seconds 240`, was judged too. Its restore came while two roots' clocks were wrong. It had no violation of counts, bounds, excursions, resets or the archive, in 2,558,843 readings.
+
+| Found | Traced to |
+|---|---|
+| d0075 was stale for 281 s, and a row lacked it for 2 s more | Its upload of history, under a throttle that lasted 280 s. Both are known |
+| d0055 did not trim | Not traced. Its history had counted by 59 s, and the archive was then taken away |
+
+So both runs still fail, for lateness. Six depots' uploads of history weigh far more on the limit of 3 hubs than on that of 40.
