@@ -51,7 +51,9 @@ impl State {
         let Some((it, (freed_at, was_held))) = pages.record.get(id).zip(pages.holds(id, written.clone())) else {
             return;
         };
-        let began_at = [freed_at, if has_sight { it.alerts.worsened_at } else { it.alerts.renewed_at }];
+        // A depot knows of late readings before the roots do, and says whether its note's author saw them.
+        let (renewed_at, worsened_at) = (it.alerts.renewed_at, it.alerts.worsened_at);
+        let began_at = [freed_at, if has_sight { worsened_at.min(renewed_at) } else { worsened_at.max(renewed_at) }];
         // The roots' time may have stepped back since.
         let is_of_this_page =
             began_at.into_iter().flatten().all(|at| at <= written.start || at > now + CLOCK_TOLERANCE);

@@ -287,6 +287,35 @@ fn a_note_stops_counting_if_late_readings_make_its_excursion_longer_or_worse_or_
 }
 
 #[test]
+fn a_note_that_comes_after_late_readings_counts_only_if_its_author_saw_what_they_added() {
+    let mut network = Network::new("value > 8", 30, "");
+    network.send(&[(0, 9), (20, 9), (40, 9), (50, 4)], false);
+    let before = network.now;
+    network.send(&[(30, 25)], false);
+    for (seen_at, paging) in [(before, vec![0]), (network.now, vec![])] {
+        let (at, note) = (network.now + 1, format!("seen at {seen_at}"));
+        network.state.acknowledge(&[network.at(0).0], GivenNote { by: "ann".into(), at, note, seen_at: Some(seen_at) });
+        assert_eq!((network.at(0).1.is_waiting(), network.paging(300)), (!paging.is_empty(), paging));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is still too long")]
+fn known_issue_a_run_that_was_listed_too_long_stays_so_once_for_is_raised() {
+    let mut network = Network::new("value > 8", 30, "");
+    network.send(&[(0, 4), (600, 4)], false);
+    network.send(&batch(60..100, |_| 9), false);
+    let text = RuleText { when: "value > 8".into(), held_for: "60s".into(), ..RuleText::default() };
+    let change = Change::PutRule { name: "r".into(), text };
+    network.state.apply(Command::Admin { who: String::new(), time: network.now, change });
+    network.send(&[(601, 4)], true);
+    assert_eq!(network.listed(), [(60, Some(600), false)]);
+    network.send(&batch(100..600, |_| 4), true);
+    network.send_with(Some(Record::Recheck { sensor: 0, from: T, to: T + 700_000 }), &[], true);
+    assert_eq!(network.listed(), [(60, Some(100), false)], "it is still too long");
+}
+
+#[test]
 fn of_two_that_are_joined_one_is_withdrawn_and_a_note_on_the_other_stops_counting() {
     let mut network = Network::new("previous > 8", 30, "");
     network.send(&[(0, 9), (10, 9), (50, 4), (60, 9), (70, 9), (100, 9)], false);

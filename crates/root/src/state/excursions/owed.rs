@@ -24,7 +24,7 @@ use crate::{Notice, State};
 pub(super) struct AlertHistory {
     /// When the roots last stopped showing it as explained, or as over. Whoever wrote a note before that saw no cause for alarm.
     pub renewed_at: Option<Time>,
-    /// The same, the last time that late readings were the cause.
+    /// When late readings last made it worse. That is after `renewed_at` if it had no note then, and so began no page.
     pub worsened_at: Option<Time>,
     /// It had an alert before that.
     pub has_alerted: bool,
@@ -65,10 +65,16 @@ impl Excursion {
         self.alerts.worsened_at = self.alerts.renewed_at;
     }
 
+    /// Call when late readings have made it worse before it has a note, since somebody may be writing one.
+    pub(super) fn outdate_unsent_notes(&mut self, now: Time) {
+        self.alerts.worsened_at = self.alerts.worsened_at.max(Some(now));
+    }
+
     /// Call when it is no longer explained, excused or over.
     pub(super) fn begin_page(&mut self, now: Time) {
         let after = self.alerts.renewed_at.max(self.alerts.freed_at).map_or(now, |at| now.max(at + 1));
-        self.alerts = AlertHistory { renewed_at: Some(after), is_excused: false, answer: None, ..self.alerts };
+        let (renewed_at, worsened_at) = (Some(after), self.alerts.worsened_at.min(self.alerts.renewed_at));
+        self.alerts = AlertHistory { renewed_at, worsened_at, is_excused: false, answer: None, ..self.alerts };
         self.is_explained = false;
     }
 

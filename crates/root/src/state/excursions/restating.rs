@@ -178,7 +178,8 @@ impl State {
         let (record, now) = (&mut *self.excursions, self.ticked_at.unwrap_or(id.start));
         let Some(it) = record.get(id).filter(|it| it.extent(id) != new || joins_a_waiting_one) else { return };
         let (old, was_never_sent) = (it.extent(id), it.awaits_proof(now) && it.awaits_proof(now + CLOCK_TOLERANCE));
-        let outgrows_its_note = it.is_acknowledged() && (joins_a_waiting_one || new.is_worse_than(old, it.limit));
+        let has_grown = joins_a_waiting_one || new.is_worse_than(old, it.limit);
+        let outgrows_its_note = has_grown && it.is_acknowledged();
         record.recounting(id, |it| {
             (it.withdrawn, it.reaches_to) = (new.withdrawn, None);
             it.is_explained &= new.withdrawn.is_none();
@@ -189,6 +190,8 @@ impl State {
         }
         if new.has_come_back_from(old) || outgrows_its_note {
             record.page_again(&self.catalog, id, now);
+        } else if has_grown {
+            record.amend(id).outdate_unsent_notes(now);
         }
         if new.end.is_none() {
             record.open.insert((id.depot, id.sensor, id.rule), id.start);
