@@ -151,7 +151,9 @@ impl Story {
     fn report(&self, state: &mut State, second: Time, events: &[ExcursionEvent]) {
         report(state, 0, second, events);
         for &written in self.depot_notes.iter().filter(|&&it| it <= second) {
-            state.take_depot_note(0, &DepotNote { sight: self.sight, ..depot_note(self.warm.start, written) });
+            let was_explained = self.sight.was_explained || Some(written) < self.defrost_to;
+            let sight = Sight { was_explained, ..self.sight };
+            state.take_depot_note(0, &DepotNote { sight, ..depot_note(self.warm.start, written) });
         }
     }
 
