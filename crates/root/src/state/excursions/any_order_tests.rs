@@ -410,6 +410,17 @@ fn history_from_before_a_sensor_was_in_the_fleet_pages_nobody_until_another_read
 }
 
 #[test]
+fn history_that_takes_in_another_excursion_is_no_longer_only_history() {
+    let mut network = Network::new("value > 8 OR previous > 20", 30, "");
+    network.send_with(Some(Record::History), &[(-200, 9), (-180, 9), (-160, 9), (-150, 4)], false);
+    network.send(&[(-140, 9), (-120, 9), (-100, 9), (-90, 4)], false);
+    assert_eq!((network.at(-200).1.is_imported, network.paging(300)), (true, vec![-140]));
+    network.send_with(Some(Record::History), &[(-155, 21)], false);
+    assert_eq!(network.listed(), [(-200, Some(-90), false)]);
+    assert_eq!((network.at(-200).1.is_waiting(), network.paging(300)), (true, vec![-200]));
+}
+
+#[test]
 fn a_recheck_finds_the_runs_that_release_0_5_had_listed_as_one() {
     for (to, live) in [(200, 4), (200, 9), (900, 4), (900, 9)] {
         let mut network = Network::new("value > 8", 30, "");

@@ -35,13 +35,16 @@ impl State {
             (&self.excursions, Run { id, numbers, end: RunEnd::Open, extremes: Default::default(), broke_at });
         let outline = |it: Extent| (it.start, it.end, it.extremes);
         let near = record.overlapping(run, range.end).into_iter().chain(record.anchored_in(run, range).map(|it| it.0));
-        let old = near.filter(|id| record.history.contains(id));
-        let old = Vec::from_iter(old.filter_map(|id| Some((id, outline(record.get(id)?.extent(id))))));
+        let (old, mut others): (Vec<_>, Vec<_>) = near.partition(|id| record.history.contains(id));
+        others.retain(|&id| record.get(id).is_some_and(|it| !it.is_withdrawn()));
+        let old = Vec::from_iter(old.into_iter().filter_map(|id| Some((id, outline(record.get(id)?.extent(id))))));
         let new = starts.into_iter().map(|(sensor, start)| ExcursionId { start, sensor, ..id });
         let new = Vec::from_iter(new.filter(|&id| is_history && record.get(id).is_none()));
         take(self, news);
+        let joined_to = Vec::from_iter(others.iter().filter_map(|&id| self.excursions.get(id)?.withdrawn?.joined_to));
         for (id, was) in old {
-            if !is_history && self.excursions.get(id).is_some_and(|it| outline(it.extent(id)) != was) {
+            let has_changed = self.excursions.get(id).is_some_and(|it| outline(it.extent(id)) != was);
+            if !is_history && has_changed || joined_to.contains(&(id.rule, id.start)) {
                 self.excursions.history.remove(&id);
             }
             self.review_import(id);
