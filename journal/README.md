@@ -314,6 +314,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [The harsh run with seed 931208](runs/harsh-931208.md)
 - [A second reading of the tests that the redesign changed](runs/review-of-the-redesigns-tests.md)
 - [An outside check of the first redesigns](runs/outside-check-of-the-first-redesigns.md)
+- [An outside test of excursions](runs/outside-test-of-excursions.md)
 - [A second reading of the judges that came with the rebase](runs/rebase-second-reading.md)
 - [A second reading of the tests that came with quiet depots, rations and depots' own lists](runs/growth-second-reading.md)
 - [A second reading of the tests that came with release 0.4.0](runs/release-second-reading.md)
