@@ -48,10 +48,22 @@ With equality demanded, 5 of the first 300 seeds had an excursion with only boun
 An event's place among reports decided whether it was past its rule's end, and hubs join reports. The depot now marks a belated event, and only if the log says that its readings were passed on or pending.
 Imports are marked in the same way. A mark is an event of its own, so other events cost nothing more.
 
+## What it costs
+
+A month of 8 sensors at a reading a minute, 345,600 readings, was sent oldest first in batches of 2,000 behind live ones. These are test builds on a busy machine, run alternately.
+
+| | Seconds until covered | The depot's processor seconds | Excursions listed |
+|---|---|---|---|
+| 0.5.0 | 13.0, 14.4, 13.6 | 9.7, 11.1, 10.3 | 28 |
+| With restatements | 15.9, 12.9, 14.0 | 10.7, 9.9, 10.2 | 325 |
+
+Readings in order cause the same events as before, unless a value that stood is withdrawn. The wait for a gap can leave a depot stale just after a rebuild, which seems to be why 1 of 400 new seeds was late.
+
 ## What the tests found
 
 - The property test, with equality after every batch, found one bug in the new code: a run that a relabel had cut was confirmed again from its new start, and listed twice. It is now told as `Found`, which the roots cut.
 - A real trace of 10,270 readings from a vaccine fridge gave SQLite's runs under four rules, with and without a `period`, by day and by hundreds, in four orders behind a live reading: 64 cases of 64.
 - That trace, shuffled, made a backlog of over 200 kB, which takes a quarter of an hour at a small fleet's limit. Most readings only filled in a run. A stretch is now restated only if its runs differ from those of its older readings.
+  Sixteen copies of the trace under one rule, four of them shuffled, had not been covered after 400 s at that limit. They now take 121 s.
 - Telling again only of the starts in a step was not enough. A spell that turns beside a gap also moves the explanations of earlier starts, so those ranges wait, and are told again too.
 - Passing readings on newest first lists no false run even for a moment.
