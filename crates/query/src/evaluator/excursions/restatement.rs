@@ -20,7 +20,7 @@ pub enum Proof {
     Thin,
     /// It is one if any of it is listed: it is from before its rule, or has lasted only by log time.
     IfListed,
-    /// It is too short, unless an excursion that is listed goes on from it beyond the stretch.
+    /// It is too short, unless an excursion that is listed goes on from it beyond the stretch, or was listed under a shorter `for`.
     IfLonger,
 }
 
@@ -132,12 +132,16 @@ impl Restatement {
         old.sort_by_key(|it| (it.start, it.is_cut));
         let (mut placed, mut is_held) = (Vec::new(), vec![false; candidates.len()]);
         for run in &self.runs {
-            let Some(mut extent) = self.extent_of(run, &old) else { continue };
+            let counted = self.extent_of(run, &old);
+            let Some(mut extent) = counted.or_else(|| run.under_a_shorter_for(candidates)) else { continue };
             let limit = extent.limit().max(run.end.limit());
             let held = [extent.start, limit].map(|time| candidates.partition_point(|it| it.anchor < time));
             // No depot follows an earlier version of the rule any more, so none would end what that had open.
             let is_over = extent.end.is_some() && !extent.is_cut;
-            let may_hold = |it: &Candidate| it.rule == self.heading.rule || is_over;
+            let may_hold = |it: &Candidate| match counted {
+                Some(_) => it.rule == self.heading.rule || is_over,
+                None => it.standing == Standing::ListedMoreReadily,
+            };
             let rank = |it: &Candidate| (it.extent.withdrawn.is_some(), it.extent.end.is_some(), it.is_unlisted());
             let holder =
                 (held[0]..held[1]).filter(|&at| may_hold(&candidates[at])).min_by_key(|&at| rank(&candidates[at]));
@@ -190,6 +194,17 @@ impl Restatement {
         extent.explained_until =
             from(extent.start).first().filter(|it| it.start == extent.start).and_then(|it| it.explained_until);
         Some(extent)
+    }
+}
+
+impl ToldRun {
+    /// A run that is too short for its rule still corrects the excursion that an earlier version has for it.
+    fn under_a_shorter_for(&self, candidates: &[Candidate]) -> Option<Extent> {
+        let RunEnd::At(end) = self.end else { return None };
+        let held = candidates[candidates.partition_point(|it| it.anchor < self.start)..].iter();
+        let old = held.take_while(|it| it.anchor < end).find(|it| it.standing == Standing::ListedMoreReadily)?.extent;
+        let explained_until = old.explained_until.filter(|_| old.start == self.start);
+        Some(Extent { explained_until, ..Extent::of_run(self.start, self.end, self.extremes?) })
     }
 }
 

@@ -85,10 +85,9 @@ impl<'a> Reader<'a> {
                 self.read_on(&mut stretch, seed.time, true)?;
             }
             read_to = stretch.last().reading.time;
-            let runs = self.runs(&stretch);
-            if is_split && stretch.edges.contains(&Edge::Unread) || self.is_news(&stretch, &runs) {
+            if is_split && stretch.edges.contains(&Edge::Unread) || self.is_news(&stretch) {
                 events.push(self.heading(stretch.range(), is_split));
-                events.extend(runs);
+                events.extend(self.runs(&stretch, true));
             }
         }
         Ok(events)
@@ -109,7 +108,7 @@ impl<'a> Reader<'a> {
             let stretch = self.around(first, range.end - 1, true)?;
             read_to = stretch.range().end;
             events.push(self.heading(stretch.range(), is_split));
-            events.extend(self.runs(&stretch));
+            events.extend(self.runs(&stretch, true));
         }
         Ok(events)
     }
@@ -234,8 +233,9 @@ impl<'a> Reader<'a> {
         self.monitor.has_period(self.track.sensor, -1, self.series.logged_by)
     }
 
-    /// Whether the list may have had other runs than these. Most readings of a shuffled backlog only fill one in.
-    fn is_news(&self, stretch: &Stretch, runs: &[ExcursionEvent]) -> bool {
+    /// Whether the list may have had other runs than it has now. Most readings of a shuffled backlog only fill one in.
+    fn is_news(&self, stretch: &Stretch) -> bool {
+        let runs = self.runs(stretch, false);
         let old = stretch.points.iter().filter_map(|it| Some(Point { passes: it.passed?, ..*it }));
         let former = Stretch { points: old.collect(), ..*stretch };
         let Some(last) = former.points.back() else { return !runs.is_empty() };
@@ -244,7 +244,7 @@ impl<'a> Reader<'a> {
         let has_had_another_period = self.monitor.period_changes.iter().any(|it| it.0 == self.track.sensor);
         may_have_stood
             || has_had_another_period && former.points.iter().any(|it| it.passes)
-            || self.runs(&former) != runs
+            || self.runs(&former, false) != runs
     }
 
     fn event(&self, stage: Stage) -> ExcursionEvent {
@@ -256,7 +256,8 @@ impl<'a> Reader<'a> {
         self.event(Stage::Restated { from, to, is_split })
     }
 
-    fn runs(&self, stretch: &Stretch) -> Vec<ExcursionEvent> {
+    /// `with_short` ones, if an earlier version of the rule may have listed them under a shorter `for`.
+    fn runs(&self, stretch: &Stretch, with_short: bool) -> Vec<ExcursionEvent> {
         let (points, range) = (Vec::from_iter(&stretch.points), stretch.range());
         let ending = |ender: &Point| match self.track.follows(ender.reading.sensor) {
             true => RunEnd::At(ender.reading.time),
@@ -274,7 +275,12 @@ impl<'a> Reader<'a> {
                 let unread = RunEnd::After(run[run.len() - 1].reading.time);
                 let end = ender.map_or(if stretch.is_last { RunEnd::Open } else { unread }, |it| ending(it));
                 let may_be_longer = end == unread || is_first && stretch.edges[0] == Edge::Unread;
-                runs.extend(self.run(run, (end, ender.map(|it| it.reading)), may_be_longer));
+                let may_be_listed = self.monitor.terms.since.is_some() && run.iter().any(|it| it.passed == Some(true));
+                runs.extend(self.run(
+                    run,
+                    (end, ender.map(|it| it.reading)),
+                    may_be_longer || with_short && may_be_listed,
+                ));
             }
         }
         runs.extend(is_hidden_after.then(|| beyond(range.end - 1, RunEnd::After(range.end - 1))));
@@ -285,7 +291,7 @@ impl<'a> Reader<'a> {
         &self,
         points: &[&Point],
         (end, ender): (RunEnd, Option<Numbered>),
-        may_be_longer: bool,
+        is_told_if_short: bool,
     ) -> Option<ExcursionEvent> {
         let (terms, now) = (self.monitor.terms, self.series.logged_by);
         let counts_ender = matches!(end, RunEnd::At(_)) && self.monitor.has_period(self.track.sensor, now, now);
@@ -306,7 +312,7 @@ impl<'a> Reader<'a> {
         } else if has_stood() || matches!(end, RunEnd::Cut(_)) && self.has_ever_had_a_period() {
             Proof::IfListed
         } else {
-            may_be_longer.then_some(Proof::IfLonger)?
+            is_told_if_short.then_some(Proof::IfLonger)?
         };
         Some(ExcursionEvent {
             sensor: readings().map(|it| it.sensor).max()?,

@@ -453,3 +453,19 @@ fn a_recheck_finds_the_runs_that_release_0_5_had_listed_as_one() {
         assert_eq!((paging[0], paging.len(), listed.len()), (150, 1 + listed.len(), usize::from(live == 9)));
     }
 }
+
+#[test]
+fn late_readings_correct_an_excursion_whose_for_has_been_edited_and_withdraw_it_unless_that_was_raised() {
+    for (held_for, listed) in [(60, vec![(58, Some(65), false)]), (20, vec![])] {
+        let mut network = Network::new("value > 8", 30, "1s");
+        network.send(&[(0, 4), (600, 4)], false);
+        network.send(&batch(58..60, |_| 9), false);
+        assert_eq!(network.listed(), [(58, Some(600), false)]);
+        let text = RuleText { when: "value > 8".into(), held_for: format!("{held_for}s"), ..RuleText::default() };
+        let change = Change::PutRule { name: "r".into(), text };
+        network.state.apply(Command::Admin { who: String::new(), time: network.now, change });
+        network.send(&[], true);
+        network.send(&batch(60..100, |at| if at < 65 { 9 } else { 4 }), true);
+        assert_eq!(network.listed(), listed);
+    }
+}
