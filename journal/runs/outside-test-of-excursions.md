@@ -54,7 +54,7 @@ The roots asked only which batch had changed it. An excursion now also stops bei
 A run of 7 steps was listed as 542, since its backlog had paused there. `for` was raised above 7 steps, and the rest came. The list still had 542. A later thaw within that was listed by itself, and paged.
 
 A restatement tells only of runs that last the `for` in force. An excursion of a version with a shorter `for` is rightly not withdrawn for being left out (`Standing::ListedMoreReadily`), but `give_up` then leaves all of it alone.
-The roots could not do better, since nothing that they are told has the true end. A cure has the depot tell of shorter runs too, as `Proof::IfListed`, down to the least `for` that the rule has had. It is [open](../../docs/known-issues/wrong/a-run-that-was-listed-too-long-stays-so-once-for-is-raised.md).
+The roots could not do better, since nothing that they are told has the true end. A cure has the depot tell of shorter runs too, as `Proof::IfListed`, down to the least `for` that the rule has had. It was [mended](../true-runs.md#what-the-tests-found) in much that way.
 
 ## What the guides allow, but may surprise
 

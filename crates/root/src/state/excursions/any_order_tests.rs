@@ -300,8 +300,7 @@ fn a_note_that_comes_after_late_readings_counts_only_if_its_author_saw_what_they
 }
 
 #[test]
-#[should_panic(expected = "it is still too long")]
-fn known_issue_a_run_that_was_listed_too_long_stays_so_once_for_is_raised() {
+fn a_run_that_was_listed_too_long_is_corrected_though_for_is_raised() {
     let mut network = Network::new("value > 8", 30, "");
     network.send(&[(0, 4), (600, 4)], false);
     network.send(&batch(60..100, |_| 9), false);
