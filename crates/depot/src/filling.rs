@@ -156,7 +156,12 @@ impl<L: Log> Depot<L> {
         };
         session.owed.is_ready = true;
         let gap = gap_in(&error, &self.log).ok_or(error)?;
-        let may_come = !self.log.is_short_of_room() && self.fetch_gap(gap);
+        // An open window cannot be passed over, so nothing is lost by waiting for room until it closes.
+        let first = session.numbering.layout.first_to_fill(session.owed.filling.filled);
+        let every = first.and_then(|it| it.rule.every);
+        let is_open = every.is_some_and(|it| it.start_of(session.evaluator.time()) <= gap.newest);
+        let lacks_room = self.log.is_short_of_room() || self.holes.is_unwritten(gap.end);
+        let may_come = !self.log.is_short_of_room() && self.fetch_gap(gap) || lacks_room && is_open;
         if let Some(Session { owed: Owed { filling, .. }, .. }) = self.session.as_mut().filter(|_| !may_come) {
             filling.lacks_before = filling.lacks_before.max(gap.newest + 1);
         }
