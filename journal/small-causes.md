@@ -57,6 +57,7 @@ After 10 s with no verdict it saves anyway, so a state that takes over 0.2 s to 
 | A discarded reading counted after a crash | The order was not saved with the config that let it count | It is in the note |
 | Log time was 0.6 s ahead (837467) | A loss was logged at the end of a lease, and the next start set its clock there | A start waits out a log that ends within a lease of its clock |
 | An image of a damaged disk showed no reset (6100037) | It had every covered reading, and took itself for the disk that had logged them again | That disk had also listed the loss, which the image has not |
+| A new query's month was never filled in (848120) | A full disk gave up the gap that it needed, for good. But an open window cannot be passed over | The depot waits for room while that window is open |
 | 5014313 | The judge. A full disk ends a rule at a report, and it took the word of one that had been lost | It passes over reports that the covering one did not follow |
 | 5003793 | The judge. A note holds a former profile until a full disk can log it, so one log had a record more | Values are still compared then, and marks are not |
 

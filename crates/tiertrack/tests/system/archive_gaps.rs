@@ -11,6 +11,7 @@ use crate::archive::{QUICK, await_past, with_archive};
 use crate::common::{DEPOTS, Flow, Network, SENSORS, eventually, now, succeeded, write_fleet};
 use crate::corrections::{applied, await_fleet, send};
 use crate::fleet_changes::without;
+use crate::roots::rolling_forward::accept_epoch;
 
 const MINUTE: i64 = 60_000;
 
@@ -129,6 +130,7 @@ fn roots_that_never_covered_a_depot_do_not_erase_its_loss_from_the_archive() {
     for (lost_disks, listed) in [(&["r1"][..], &listed), (&["r1", "d1"], &with_second_loss)] {
         lost_disks.iter().for_each(|node| network.wipe(node));
         lost_disks.iter().for_each(|node| network.restart(node));
+        accept_epoch(&network);
         await_past(&network, "d1", "archived_to", now());
         assert_eq!(remarks(&network, "t1", first, warm), *listed, "after {lost_disks:?}");
     }
@@ -161,6 +163,7 @@ fn nor_do_they_if_it_came_back_from_an_old_copy() {
     network.node_mut("r1").command.push("--trust-disk".into());
     network.wipe("r1");
     network.restart("r1");
+    accept_epoch(&network);
     await_past(&network, "d1", "archived_to", now());
     assert_eq!(remarks(&network, "t1", warm - MINUTE, last), listed);
 }
@@ -197,6 +200,7 @@ fn nor_do_they_if_the_same_copy_is_put_back_again_for_them() {
     network.wipe("r1");
     network.restart("r1");
     network.restart("d1");
+    accept_epoch(&network);
     await_past(&network, "d1", "archived_to", now());
     assert!(remarks(&network, "t1", warm, warm).contains("was lost"), "the loss is erased");
 }
