@@ -22,3 +22,14 @@ and the evaluator's saved state could not change. Fetched totals now go through 
 **What the tests then caught,** within the same release. A relayed parcel gained a field with no default, and two kinds of relayed message were dropped, so that a log with one could not be read. And the roots began to revive a retired depot's sensors before each new query.
 That was left out of replays of 0.4.0 and 0.5.0, but not of older logs, where it took the version that an operator's next change had been tried on, and that change was lost. Every replay now sets the flag.
 Some 570 logs from the simulator of 0.5.0, with its faults, also replayed alike. They are not kept.
+
+Later in the release, once notes were judged as they arrive, 25 of those logs differed, and only in pages and audit lines. In 12 a note that 0.5.0 had taken to answer a page no longer did, in 2 a page had another `noticed_at`, and in 10 the audit log had a repeated note that it had lacked.
+No page was lost or silenced, and no cursor, row, excursion or note differed. To keep the old way would have meant a second judge of notes, to spare a rare second page in the last minutes before an upgrade. An upgrade by a backup has no such replay.
+
+**Under load,** from the program of 0.5.0, with 40 sensors a depot at 1 Hz and one depot upgraded 20 s after the rest. The machine had a load of about 100, and both programs were debug builds.
+
+| By way of | Depots | Readings | Rows checked | All but one back in | Wrong, lost or doubled |
+|---|---|---|---|---|---|
+| A backup | 75 | 346,294 | 675,975 | 12 s | 0 |
+| The roots' folders, 4 s apart | 75 | 374,672 | 728,475 | 23 s | 0 |
+| A backup, with depots' packages installed early | 38 | 178,479 | 363,926 | 12 s | 0 |

@@ -18,7 +18,7 @@ Two remedies have not been tried: to mark a rename only if the two editions give
 **Tests.** `release_0_4_reads_past_the_entries_that_it_does_not_know` and `known_issue_going_back_to_0_4_loses_the_changes_after_a_revival` decode by the shapes of 0.4.0, and run no program of it.
 
 **Closed in 0.6.0.** The roots remember which release they were converted from (`state/upgrade.rs`). Until the first report, or `migrate --no-going-back`, a change whose entry would stop that release gets 503.
-A depot that has reported has converted its folder for good, so after that there was never a whole way back. A revival needs a depot's report, and so needs no gate.
+A depot that has reported has converted its folder for good, so after that there was never a whole way back. I took it that a revival needs a depot's report, and so no gate. But a new query or rule now revives a retired depot that has yet to hear, so those wait too while there is one.
 Refusing every change meanwhile would have been simpler, but a token or a rule that the old release can read has no reason to wait.
 Release 0.5.0 would have stopped at every kind of entry that 0.6.0 adds, even behind one revocation of nothing, since it decodes what follows that. So those follow two.
 `a_change_that_the_last_release_cannot_read_waits_until_nobody_can_go_back` replaces the known issue's test.

@@ -37,6 +37,7 @@ impl State {
             // It may have been stolen, and a revocation conflicts with nothing.
             Change::RevokeToken { .. } if !self.is_as_release_0_5 => self.change_at_once(who, time, change),
             _ if self.bars_changes() => Outcome::Awaiting(self.awaited_hubs().map(|it| it.0.into()).collect()),
+            Change::PutQuery { .. } | Change::PutRule { .. } if self.revival_would_bar_way_back() => Outcome::MayGoBack,
             Change::PutQuery { .. } | Change::PutRule { .. } => {
                 self.revive_unheard();
                 self.change_at_once(who, time, change)

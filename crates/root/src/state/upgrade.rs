@@ -42,6 +42,14 @@ impl State {
         })
     }
 
+    /// A new query or rule first revives the sensors of retired depots that have yet to hear, and release 0.4.0 stops at that.
+    pub(super) fn revival_would_bar_way_back(&self) -> bool {
+        let is_leaving = |id: DepotId| self.catalog.depots[id as usize].retired_at.is_some() && !self.is_let_go(id);
+        self.upgrade.way_back == Some(WayBack::To0_4)
+            && !self.is_as_release_0_5
+            && (0..self.depots.len() as DepotId).any(is_leaving)
+    }
+
     pub(super) fn give_up_way_back(&mut self, who: String, time: Time) -> Outcome {
         if self.upgrade.way_back.take().is_some() {
             self.access.record(AuditEntry { time, who, what: "gave up going back to the earlier release".into() });
@@ -73,7 +81,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor};
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText};
 
     use super::*;
     use crate::{Change, Command};
@@ -116,6 +124,22 @@ mod tests {
             close(&mut state);
             assert!(matches!(change(&mut state, rename), Outcome::Fleet(_)));
         }
+    }
+
+    #[test]
+    fn a_rule_that_would_revive_a_retired_depots_sensors_waits_too() {
+        let (mut state, mut without) = (founded(), fleet("client"));
+        (without.depots[0].name, without.sensors[0].depot, without.sensors[0].name) =
+            ("e".into(), "e".into(), "t".into());
+        state.depots[0].reported.cursor.time = 1000;
+        assert!(matches!(change(&mut state, Change::ApplyFleet(without.into())), Outcome::Fleet(_)));
+        state.keep_way_back(WayBack::To0_4);
+        let text = RuleText { when: "value > 8".into(), held_for: "5s".into(), ..RuleText::default() };
+        let put = Change::PutRule { name: "warm".into(), text };
+        assert_eq!(change(&mut state, put.clone()), Outcome::MayGoBack);
+        change(&mut state, Change::NoGoingBack);
+        assert!(matches!(change(&mut state, put), Outcome::Rule { .. }));
+        assert!(state.history().entries().flatten().any(|entry| entry.stops_release_0_4()));
     }
 
     #[test]
