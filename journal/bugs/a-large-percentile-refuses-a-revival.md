@@ -8,6 +8,6 @@ It is [open](../../docs/known-issues/wrong/a-percentile-that-would-outgrow-its-d
 
 **Cause.** A revival is one change for all queries. It is refused whole if one percentile would pass `MAX_BUCKETS_WITH_REVIVED`, and the depot then reports without it.
 
-**Fix to try.** Revive for every other query, and have the percentile's rows name the depot under `lacks`.
+**Fix to try.** Revive for every other query, and have the percentile's rows name the depot under `lacks`. That needs a mark for each query and depot. A stored `Catalog` can gain no field, so it would go beside it, as `FleetHistory` does.
 
 **Test.** `known_issue_a_percentile_that_would_outgrow_its_depot_keeps_old_labels_out_of_newer_queries`.
