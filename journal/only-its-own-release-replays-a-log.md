@@ -33,3 +33,7 @@ No page was lost or silenced, and no cursor, row, excursion or note differed. To
 | A backup | 75 | 346,294 | 675,975 | 12 s | 0 |
 | The roots' folders, 4 s apart | 75 | 374,672 | 728,475 | 23 s | 0 |
 | A backup, with depots' packages installed early | 38 | 178,479 | 363,926 | 12 s | 0 |
+
+**Forks.** Once the merging of histories had been deleted, 21 more of the simulator's logs differed, and badly: the replay waited for a hub for good, took no later report or change, and ended as an epoch at an older catalog. Each had a restore after which 0.5.0 had merged a fork.
+The six logs that real programs wrote have none, so no test in the repository saw it. To bring back 200 lines for the few minutes after such a restore was not worth it yet, so [the folder is refused](../docs/known-issues/stuck-or-late/a-folder-of-0.5.0-is-refused-just-after-some-restores.md) as soon as a command offers a block that parts from the history.
+That refuses just those 21 of 573. Next to try: keep that release's `forks.rs` for replays alone.

@@ -15,7 +15,8 @@ use super::{state, state_of_folder};
 fn replayed_and_recorded(file: &Path) -> [State; 2] {
     let (version, snapshot, entries, last): (u64, Option<Vec<u8>>, Vec<_>, Vec<u8>) =
         postcard::from_bytes(&fs::read(file).unwrap()).unwrap();
-    [state_of_folder(version, snapshot.as_deref(), &entries, None), state(&last)].map(Result::unwrap)
+    [state_of_folder(version, snapshot.as_deref(), &entries, None), state(&last)]
+        .map(|made| made.unwrap_or_else(|why| panic!("{} is refused: {why}", file.display())))
 }
 
 fn logs() -> PathBuf {
@@ -68,4 +69,11 @@ fn the_recorded_logs_have_something_of_each_kind_to_compare() {
 #[test]
 fn roots_of_release_0_5_that_were_waiting_after_a_restore_begin_an_epoch() {
     assert!(replayed_and_recorded(&logs().join("0.5.0/waiting")).iter().all(State::awaits_an_operator));
+}
+
+/// The simulator of that release wrote it. Restored roots took a note before they had heard a hub that had later changes.
+#[test]
+#[should_panic(expected = "joined two histories")]
+fn known_issue_a_folder_of_0_5_is_refused_if_a_restore_has_just_joined_two_histories() {
+    replayed_and_recorded(&logs().with_file_name("refused-logs").join("forked"));
 }
