@@ -170,7 +170,7 @@ fn upgrade_under_load(upgrade_roots: fn(&mut Network), waits_for_every_depot: bo
     others.iter().filter(|_| !is_installed_early).for_each(|depot| upgrade(&mut network, depot));
     let upgraded = now();
     if waits_for_every_depot {
-        let names_it = |why: String| why.contains(&format!("or migration: {away}.")).then_some(());
+        let names_it = |why: String| why.contains(&format!("the migration: {away}.")).then_some(());
         eventually("only one depot is awaited", || names_it(network.api("r1").get(PATH).err()?.to_string()));
     } else {
         eventually("all but one depot are current", || are_covered(&network, others.len(), "covered_to", upgraded));
