@@ -21,11 +21,13 @@ At the end, the depots' logs had to equal the receipts, and the counts of source
 | `--let-coverage-go-back`, and then a second loss that began an epoch | The second had to be accepted by itself |
 | The whole log deleted, with a backup or a `history` that was newer than the state | An epoch |
 | New machines, with the vault behind or emptied, and then again with a hub's `history` | `catalog` and `held` ended, and the changes were back. See below for a founding on an empty vault |
+| New machines with a hub's `history`, and a whole vault | Nothing went back |
+| A clean stop. Then another, with the newer state garbled | Nothing went back |
 | One hub of two away | 503, naming it, until it was given up |
 | An old image of one root of three, after a restore and after a power cut. An old image of a lone root, before or after its replacement, with the vault in reach | Nothing went back |
 | A rehearsal on the real vault, beside the real root | It wrote no state, and the next restore was whole |
 
-Counts were exact in every story that got as far as that check, but for the two under "Wrong guesses". Seventeen earlier scripts, each of which had shown a bug of restores, all passed. They run with the default vault, so they say little of epochs.
+Counts were exact wherever the roots answered that check, but see "Wrong guesses". Seventeen earlier scripts, each of which had shown a bug of restores, all passed. They run with the default vault, so they say little of epochs.
 
 ## What did not
 
@@ -43,10 +45,11 @@ Counts were exact in every story that got as far as that check, but for the two 
 
 ## Wrong guesses
 
-- The first two counts were one and two too high. The script had left out readings of the moved sensor that were `pending` in their receipts. It then went by the depots' logs and every receipt, and those two stories were not run again.
+- The first two counts were one and two too high. The script had left out readings of the moved sensor that were `pending` in their receipts. It then went by the depots' logs and every receipt, and both stories' counts were right.
+- In two runs, such pending readings were in no log at the end, and seemed lost. One network was started again, and they were logged, once each. The other story ran five more times with a wait, and all were logged. Once that took about 20 s, across four losses of the roots.
 - A founding on a hub's `history` seemed to lose a token and a maintenance. The root had been killed milliseconds after making them, and the alarm `catalog` said that a hub had more than that file. With 3 s between, all stood.
 - The first deletion of the newest objects showed nothing, since the depot that was away had been cut off before them.
 
 ## Not tried
 
-S3, a slow or full store, a damaged newer state beside a sound older one, a clean stop, revoked certificates, a large fleet, and whether pages repeat.
+S3, a slow or full store, revoked certificates, a large fleet, and whether pages repeat.
