@@ -22,7 +22,7 @@ use crate::log::Log;
 use crate::peers::{Peers, patience_for};
 use crate::room::Room;
 use crate::shared::{Barrier, Leader, Question, Raft, Running, Shared, Start, THINKING, is_settled_voter};
-use crate::types::{Batch, Id, Member, Types};
+use crate::types::{Batch, Id, LogId, Member, Types};
 use crate::wire::{MAX_BATCH, Reply, Request};
 use crate::{
     Config, Error, Machine, Stream, Unavailable, admission, barrier, checkup, recovery, roster, serve, stopped,
@@ -168,6 +168,14 @@ impl<M: Machine> Group<M> {
     /// Whether this member has found a fault in itself. If so, whatever it has just read may be wrong.
     pub fn is_faulty(&self) -> bool {
         self.0.health.fault().is_some()
+    }
+
+    /// Call after a [`Group::read`] whose result is to outlive this member. Waits until a majority has had the same state since, and fails if
+    /// this member is outvoted. If states have never been compared, or its `patience` runs out, it waits only for any dispute to end.
+    pub async fn confirmed(&self, patience: Duration) -> Result<(), Unavailable> {
+        let metrics = self.0.running()?.raft.metrics().borrow_watched().clone();
+        let next = metrics.last_applied.map(|at| LogId::new(at.leader_id, metrics.last_log_index.unwrap_or(0) + 1));
+        self.0.health.confirmed(next, patience).await
     }
 
     /// Whether its data has been opened, so that the state is at least that of its last snapshot.

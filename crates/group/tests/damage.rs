@@ -424,6 +424,18 @@ async fn a_member_that_goes_wrong_in_memory_answers_until_the_next_comparison() 
 }
 
 #[tokio::test]
+async fn a_state_that_has_gone_wrong_in_memory_is_not_confirmed_and_the_others_are() {
+    let cluster = Cluster::started(3).await;
+    let ranks = cluster.ranks().await;
+    let (odd, right, patience) = (cluster.member(&ranks[1]), cluster.member(&ranks[0]), Duration::from_secs(60));
+    // Nothing is waited for until states have first been compared.
+    eventually(async || tokio::time::timeout(Duration::from_millis(10), odd.confirmed(patience)).await.err()).await;
+    skew(&cluster, &ranks[1..2]).await;
+    assert!(odd.confirmed(patience).await.is_err());
+    assert_eq!(right.confirmed(patience).await, Ok(()));
+}
+
+#[tokio::test]
 #[should_panic(expected = "the group has stopped")]
 async fn known_issue_an_entry_that_nobody_can_apply_stops_the_group() {
     let cluster = Cluster::started(1).await;

@@ -27,6 +27,10 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const PATIENCE_WITH_A_STATE: Duration = Duration::from_secs(300);
 /// How long a root that has its state puts off its work for the vault: as it starts, as it first leads, and as it stops.
 pub(super) const BRIEFLY: Duration = Duration::from_secs(1);
+/// How long a state waits for the roots to compare theirs, which those of a large fleet do seldom. The log only grows meanwhile.
+const CONFIRMED_WITHIN: Duration = Duration::from_secs(60);
+/// The same for the state that ends a gap, in which a loss of every root would be an epoch.
+const CONFIRMED_IN_A_GAP_WITHIN: Duration = Duration::from_secs(5);
 const AT_A_STOP: Duration = Duration::from_secs(5);
 /// At 100 ms each, the log since a state is read in two seconds.
 const READS_AT_ONCE: usize = 64;
@@ -74,7 +78,7 @@ impl Vault {
         let work = self.runtime.spawn(async move {
             match request {
                 Request::Write(object) => vault.write_promptly(object).await.map(|()| Reply::Done),
-                Request::WriteState => vault.write_state(root.read(Object::of_state).await).await.map(|()| Reply::Done),
+                Request::WriteState => vault.write_state(confirmed_state(&root).await?).await.map(|()| Reply::Done),
                 Request::List => vault.list().await.map(Reply::Listed),
                 Request::Delete(names) => vault.delete(names).await.map(|()| Reply::Done),
             }
@@ -138,6 +142,18 @@ impl Shelf for Vault {
         };
         self.runtime.block_on(stream::iter(names).map(read).buffered(READS_AT_ONCE).try_collect())
     }
+}
+
+/// A state replaces the log before it, so one that has gone wrong in memory must not be written.
+async fn confirmed_state(root: &Root) -> Result<Object, String> {
+    let (standing, state) = root.read(|state| (state.vault(), Object::of_state(state))).await;
+    let patience = match standing {
+        Standing::Whole => CONFIRMED_WITHIN,
+        Standing::Behind => CONFIRMED_IN_A_GAP_WITHIN,
+        // It has only just been loaded, and nothing counts until it is written.
+        _ => Duration::ZERO,
+    };
+    root.group.confirmed(patience).await.map(|()| state).map_err(|why| why.to_string())
 }
 
 async fn encode(object: Object) -> (String, Bytes) {
