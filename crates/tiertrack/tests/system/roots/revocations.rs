@@ -85,6 +85,7 @@ fn restore_a_root_that_missed_a_revocation(also_down: &[&str]) -> (Network, Stri
 fn a_revocation_that_the_restored_root_missed_comes_back_from_the_hubs() {
     let (mut network, leaver) = restore_a_root_that_missed_a_revocation(&[]);
     network.restart("r1");
+    network.await_ready("r1");
     assert_eq!(status_for(&network, &leaver), 401, "a revoked token works again");
 }
 
