@@ -129,11 +129,14 @@ impl Runs<'_> {
         let runs = self.runs(&readings);
         // The rules that have replaced it have seen readings that it has not.
         let is_overtaken = heirs.exist && unended.facts.len() > self.facts.len();
+        let mut uncut = Vec::from_iter(listed.values().filter(|it| it.withdrawn.is_none() && !it.is_cut));
+        uncut.sort_by_key(|it| it.start);
         for run in &runs {
             let (first, last) = (readings[run.start].time, readings[run.end - 1].time);
+            let is_one = uncut.iter().filter(|it| it.overlaps(first, last + 1)).count() <= 1;
             let own = listed.iter().filter(|(id, it)| it.withdrawn.is_none() && (first..=last).contains(&id.1));
             ensure!(
-                own.count() <= 1 || self.may_be_in_parts(),
+                is_one && (own.count() <= 1 || self.may_be_in_parts()),
                 "a true run is listed twice: from {first} to {last}, among {listed:?}"
             );
             let is_listed = listed.values().chain(twins).any(|it| match is_overtaken || self.may_be_in_parts() {
@@ -150,6 +153,8 @@ impl Runs<'_> {
                 readings[run.start]
             );
         }
+        let pair = uncut.windows(2).find(|pair| !pair[0].ends_by(pair[1].start));
+        ensure!(pair.is_none(), "two excursions overlap: {pair:?}");
         for (id, shown) in listed {
             let is_running = !self.is_over && runs.last().is_some_and(|run| run.end == readings.len());
             ensure!(shown.end.is_some() || is_running, "an excursion is left open: {id:?}, {shown:?}");

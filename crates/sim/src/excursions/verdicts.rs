@@ -27,7 +27,7 @@ impl Ruling {
             return self.judge_preview(depot, (listed, twins), scene, gaps);
         }
         let all = listed.len();
-        let disordered = self.judge_disorder(depot, &mut listed, twins, heirs, scene)?;
+        let disordered = self.judge_disorder(depot, &mut listed, (twins, heirs), scene, tally)?;
         tally[3] += (all - listed.len()) as u64;
 
         let by_spell = |(sensor, start)| (self.spell_of(entry, sensor), start);
@@ -95,9 +95,9 @@ impl Ruling {
         &mut self,
         depot: usize,
         listed: &mut Listing,
-        twins: &Twins,
-        heirs: Heirs,
+        (twins, heirs): (&Twins, Heirs),
         scene: &Scene,
+        tally: &mut [u64; 4],
     ) -> Result<Vec<(usize, usize)>> {
         let (truth, entry) = (&scene.truths[depot], &scene.roster.depots[depot]);
         // By stay, where its last number was retired, if that was before the rule began.
@@ -141,6 +141,7 @@ impl Ruling {
                         let retired_in = entry.sensors[usize::from(logged.reading.sensor)].retired_in;
                         retired_in.is_some_and(|version| version <= truth.version_at(logged.logged_at - 1))
                     });
+                    tally[2] += if was_resumed { own.len() as u64 } else { 0 };
                     let (rule, sensors, gone_to) = (&self.rule, &entry.sensors[..], truth.events.unreadable_to);
                     let runs = Runs { rule, sensors, facts, since, ended_at, is_over, gone_to, was_resumed };
                     let twins = twins.range((stay.first_number, 0)..=(stay.first_number, Time::MAX));
