@@ -37,15 +37,19 @@ def _ids(excursions: list[Json]) -> set[str]:
     return {excursion["id"] for excursion in excursions}
 
 
-def _judge_listed(run: Run, listed: list[Json], asked_at: int, verdict: Verdict) -> None:
-    """Later readings may have changed it since the snapshot, so only the last list must have it exactly."""
-    overlapping = [
+def _overlapping(run: Run, listed: list[Json]) -> list[Json]:
+    return [
         excursion
         for excursion in listed
         if (excursion["sensor"], excursion["depot"]) == (run.sensor, run.depot)
         and excursion["start"] < (run.end or math.inf)
         and (run.start < (excursion["end"] or math.inf) or run.start == excursion["start"])
     ]
+
+
+def _judge_listed(run: Run, listed: list[Json], asked_at: int, verdict: Verdict) -> None:
+    """Later readings may have changed it since the snapshot, so only the last list must have it exactly."""
+    overlapping = _overlapping(run, listed)
     starts = [excursion["start"] for excursion in overlapping if not excursion["cut"]]
     verdict.check(Promise.LISTED, overlapping and len(starts) == len(set(starts)), asked_at, run, overlapping)
 
@@ -56,6 +60,10 @@ def _judge_true_runs(facts: Facts, verdict: Verdict) -> None:
         stay = facts.stays.get((excursion["sensor"], excursion["depot"]), [])
         is_warm = any(reading.time == excursion["start"] and reading.value > LIMIT for reading in stay)
         verdict.check(Promise.TRUE_RUNS, is_warm, excursion)
+
+    for run in (run for run in runs if run.sensor in facts.moves):
+        uncut = [excursion for excursion in _overlapping(run, excursions) if not excursion["cut"]]
+        verdict.check(Promise.TRUE_RUNS, len(uncut) <= 1, run, uncut)
 
     def outline(run: Run) -> tuple[object, ...]:
         """Extremes are exact only once a run has ended."""
