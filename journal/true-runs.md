@@ -65,6 +65,7 @@ Readings in order cause the same events as before, unless a value that stood is 
 - A real trace of 10,270 readings from a vaccine fridge gave SQLite's runs under four rules, with and without a `period`, by day and by hundreds, in four orders behind a live reading: 64 cases of 64.
 - That trace, shuffled, made a backlog of over 200 kB, which takes a quarter of an hour at a small fleet's limit. Most readings only filled in a run. A stretch is now restated only if its runs differ from those of its older readings.
   Sixteen copies of the trace under one rule, four of them shuffled, had not been covered after 400 s at that limit. They now take 121 s.
+- That saving had a bug, which 2 of 2,000 seeds showed with no fault. A track that read its run again dropped extremes that no checkpoint had told of, since only a restatement made it tell them first. The property test had missed it, because its readings seldom make a long run in order.
 - Telling again only of the starts in a step was not enough. A spell that turns beside a gap also moves the explanations of earlier starts, so those ranges wait, and are told again too.
 - An outside test raised a rule's `for` while a false run was listed. The true run was too short for the new rule to tell of, so the old excursion was never corrected. Under a rule that was put later, a restatement now has its short runs too.
 - Passing readings on newest first lists no false run even for a moment.

@@ -47,29 +47,30 @@ impl Track {
             }
             false => Vec::new(),
         };
-        if !restated.is_empty() && self.run.is_some() && self.may_be_open(monitor, now) {
-            // The part of it that is not read again keeps the extremes that are listed.
-            self.emit(monitor, now, Stage::Continuing, events);
-        }
-        events.keep_last(monitor.rule, self.number());
         let open = restated.iter().find_map(|event| match event.stage {
             Stage::Run { end: RunEnd::Open, proof, .. } => Some(proof),
             _ => None,
         });
         // The list may have had the run in progress as a part of an earlier one, which has now ended.
         let may_be_unlisted = !restated.is_empty() && (self.is_in_doubt || !changed.rechecks.is_empty());
-        events.list.extend(restated);
         let since = self.run().map(|run| run.first.time);
         let is_long =
             self.run().is_some_and(|it| it.is_confirmed && it.last.time - it.first.time >= monitor.terms.held_for);
         let is_mixed =
             since.is_some_and(|since| changed.readings.range(since..).any(|(_, it)| !self.follows(it.0.sensor)));
-        if changed.held_after.is_some()
+        let has_moved = changed.held_after.is_some()
             || is_mixed
             || open.is_some()
             || may_be_unlisted
-            || changed.may_move(since, is_long, &monitor.predicate)
-        {
+            || changed.may_move(since, is_long, &monitor.predicate);
+        let is_untold = self.run().is_some_and(|run| !restated.is_empty() || has_moved && !run.is_reported);
+        if is_untold && self.may_be_open(monitor, now) {
+            // What is not read again, for a restatement or for this track, keeps only the extremes that are listed.
+            self.emit(monitor, now, Stage::Continuing, events);
+        }
+        events.keep_last(monitor.rule, self.number());
+        events.list.extend(restated);
+        if has_moved {
             self.find_again(monitor, series)?;
         }
         if let (Some(run), Some(proof)) = (&mut self.run, open) {

@@ -468,3 +468,14 @@ fn late_readings_correct_an_excursion_whose_for_has_been_edited_and_withdraw_it_
         assert_eq!(network.listed(), listed);
     }
 }
+
+/// The late reading is of no run, and the one that comes with it is no news either. But the track then reads its run again.
+#[test]
+fn a_peak_that_no_checkpoint_has_told_of_outlasts_a_late_reading_that_changes_nothing() {
+    let mut network = Network::new("value > 8", 5, "");
+    network.send(&[(0, 4), (2, 4), (10, 9), (20, 9)], false);
+    network.send(&[(30, 25), (40, 9), (45, 9), (50, 9), (55, 9)], false);
+    network.send(&[(1, 4), (60, 9)], false);
+    network.send(&[(70, 4)], false);
+    assert_eq!(network.at(10).1.extremes.max, 25_000);
+}
