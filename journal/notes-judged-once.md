@@ -46,3 +46,9 @@ and the search for windows that some page rests on.
 
 While the budget had nothing to spare, a note shared an eighth of its hub's share with the depots' comparisons. Under a limit of 0.6% that let one through in 75 s, and some never went.
 Short notes now have a pace of their own, half of the share. The plan is `a-note-never-gets-through-a-low-limit-5000551`. A long note still waits for room to spare.
+
+## The same words on two parts of a run
+
+Seeds 1090, 1522 and 1711 had a note at the roots twice. A depot that was cut off and restarted had listed one run in parts, and the same words were written on two of them.
+The roots tell a note with an `age` by its date, and a date that is in doubt gives it one. So they listed both, which is what was written. The judge now allows that, for a note that it saw written on another id at that date.
+To tell the two kinds of `age` apart would take a field that the history's entries cannot gain.

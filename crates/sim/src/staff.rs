@@ -44,6 +44,7 @@ struct Promised {
     start: Time,
     by: String,
     words: String,
+    at: Time,
 }
 
 impl SideFiles for Files {
@@ -94,7 +95,7 @@ impl Site {
         let noted = list.listing().and_then(|all| all.excursions().find(|it| it.id == id)).expect("it took the note");
         let (sensor, rule, start) = (noted.sensor, noted.rule.name.clone(), noted.extent.start);
         let (by, words) = (given.by.clone(), given.note.clone());
-        files.promised.insert(Promised { id: id.into(), sensor, rule, start, by, words });
+        files.promised.insert(Promised { id: id.into(), sensor, rule, start, by, words, at: kept.at });
         Ok(kept)
     }
 }
@@ -162,9 +163,19 @@ impl World {
         if let Some(id) = ours.keys().chain(theirs.keys()).find(|&id| ours.get(id) != theirs.get(id)) {
             bail!("a depot's list is not the roots': {id} is {:?}, not {:?}", ours.get(id), theirs.get(id));
         }
-        for Promised { id, sensor, rule, start, by, words } in &site.log().side_files.promised {
+        let promised = &site.log().side_files.promised;
+        for Promised { id, sensor, rule, start, by, words, at } in promised {
             let is_it = |it: &&Acknowledgement| (&it.by, &it.note) == (by, words);
-            let copies = at_root.get(id).map(|it| it.1.notes().filter(is_it).count());
+            // The same words may have been written on another part of the run, when the depot had it in parts. That is another note.
+            let is_another = |note: &Acknowledgement| {
+                let is_elsewhere = |it: &Promised| it.id != *id && (&it.by, &it.words, it.at) == (by, words, note.at);
+                note.at != *at && promised.iter().any(is_elsewhere)
+            };
+            let copies = at_root.get(id).map(|it| {
+                let all = Vec::from_iter(it.1.notes().filter(is_it));
+                let others = BTreeSet::from_iter(all.iter().filter(|it| is_another(it)).map(|it| it.at));
+                (all.len() - others.len()).max(all.len().min(1))
+            });
             // The roots may have the run under another id, or not at all if it was of readings that have not counted so.
             let is_its_run = |(id, it): &&(ExcursionId, &Excursion)| {
                 (name_of(id.sensor), &record.rule(id.rule).name) == (name_of(*sensor), rule)
