@@ -259,6 +259,8 @@ mod tests {
     #[test]
     fn a_late_world_is_played_on_to_the_judges_at_rest() {
         let late = pinned::open_plans().unwrap().into_iter().filter_map(|subject| match subject.world {
+            // The shrinker may have dropped every query, which leaves no row to check.
+            World::Open(kept) if kept.plan.questions.is_empty() => None,
             World::Open(kept) if is_late(&kept.kind) && kept.fails_as_it_did() => Some(kept.plan),
             _ => None,
         });
