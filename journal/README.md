@@ -337,6 +337,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [A review of upgrades and going back](runs/review-of-going-back.md), and [one of its fixes](runs/review-of-editions.md)
 - [A second reading of the redraw, the single build and the checker's one history](runs/review-of-the-redraw.md)
 - [A second reading of the limits, closed issues and changed tests of 0.6](runs/review-of-the-redesigns-of-0.6.md)
+- [The first seeds after the redesigns of 0.6](runs/first-seeds-of-0.6.md)
 
 ## Terms
 
