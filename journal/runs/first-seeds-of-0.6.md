@@ -22,7 +22,7 @@ The judges are not the same in each column. Alarms were not simulated in 0.5.0, 
 
 A change to the judge of alarms would have passed 697 and 1249, since the guide gives each limit its own wait. It was not taken: a row that is always out of limits should page.
 
-## The rise in lateness is not traced
+## The rise in lateness
 
 The first draw was just inside the test of chance, and the second just outside it, so the redraw refused the second. It was listed all the same, with [a known issue](../../docs/known-issues/stuck-or-late/twice-as-many-seeds-are-late-as-in-0.5.0.md), because the change between them mended a wrong answer. The threshold and 0.5.0's totals stand, so later draws are refused too, until the count falls.
 
@@ -42,6 +42,18 @@ The worlds of 28 stale seeds, sorted by what they drew:
 - Configs now carry the fleet's past.
 
 Seeds 51 and 280 passed in a build from before stamps and the wait for gaps had landed, which proves little, since any change draws a seed anew. Next: turn each suspect off, and count the late seeds of 2,000. One such sweep takes about 90 core-minutes.
+
+### Traced
+
+No suspect had to be turned off. Each late seed was shrunk, and the small plans were sorted by what was left in them. Slow links were the wrong thing to sort by: they only made a wait long enough to show.
+
+| Of 32 that were shrunk | What is left | Cause |
+|---|---|---|
+| 16 | A log that is trimmed at once or after 20 s. Several have one edit of a rule, or one late reading, and no other fault | In the one that was read through (1343), **the whole report waited for a gap that one sensor's rule reads.** The fetch took six round trips and a hub's 3 s search, 5 s in all, and the depot was stale. The others are put down to that by their shape |
+| 13 | A limit of 0.6% or 1%, mostly with a vault | The budget. In the one that was read through (1606), roots loaded a vault that had their minute, and the hubs told them of that minute too. **It seems to have counted twice:** no hub had credit for 40 s, while the true use fell to 58% |
+| 3 | Neither | Not read |
+
+The first is the cost of "a gap is never an answer", and it delays every other freezer's page at that depot too. The second was not possible in 0.5.0, since a restore forgot the minute.
 
 ## The whole suite
 
