@@ -36,3 +36,10 @@ returns it, so it carries the network's founding time and the trouble itself. Th
 
 The roots then put the alarm back as standing and owed. Nothing new decides when it ends: the judge clears it on current data, and it is resolved once it has paged.
 An alert that 0.3.0 sent has no link, and is not taken back.
+
+## A row that swings between its limits
+
+A later find, by seeds 697 and 1249. With a trouble for each limit, each had a wait of its own, so a row that reads `previous` and crossed from one to the other within each minute was never `breached`.
+The wait now passes from one limit to the other. Those plans failed under 1 and 4 of 24 timings, and fail under none.
+
+It does not pass from an alarm that stands. A sum of `elapsed` that is too low in an outage leaps above its other limit at the live reading, and that is what the wait is for.

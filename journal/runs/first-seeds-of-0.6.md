@@ -16,7 +16,7 @@ The judges are not the same in each column. Alarms were not simulated in 0.5.0, 
 |---|---|---|
 | 706, 1080 | The product, with no fault. A late reading that changed nothing let a track forget a peak, so `max` was too low | Fixed |
 | 1090, 1522, 1711 | The judge took the same words on two parts of a run for one note that was doubled | The judge now tells them apart by their dates. A second reader agreed, from reading it |
-| 697, 1249 | A row that swings between its two limits waits afresh at each | [Open](../../docs/known-issues/wrong/a-row-that-swings-between-its-two-limits-is-never-breached.md) |
+| 697, 1249 | A row that swings between its two limits waits afresh at each | [Fixed](../alarms-that-were-missed.md#a-row-that-swings-between-its-limits) |
 | 756, 1022 | A row includes part of a depot that it says it does not cover, in an epoch | Open, as in 0.5.0 |
 | 805, and plan 832828 | A depot's note has not reached the roots | Open |
 

@@ -10,7 +10,7 @@ use tiertrack_query::{Millis, Time};
 
 use super::signs::{Sign, Signs};
 use crate::state::alarms::EASED;
-use crate::{Account, AlarmRecord, Cause, Episode, Side, Subject, Trouble, Verdicts};
+use crate::{Account, AlarmRecord, Cause, Episode, RowName, Side, Subject, Trouble, Verdicts};
 
 /// Longer than the 3 s after which a depot lists a sensor as silent. It also keeps an alarm from flapping.
 const PROOF: Millis = 5000;
@@ -80,7 +80,14 @@ impl Judge {
         of.retain(|_, sign| !matches!(sign, Sign::Absent(_)));
         let mut accounted = 0;
         for (trouble, sign) in of {
-            let (standing, last) = (record.latest.get(&trouble).filter(|it| it.stands()), before.waits.get(&trouble));
+            let standing_for = |trouble: &Trouble| record.latest.get(trouble).filter(|it| it.stands());
+            let standing = standing_for(&trouble);
+            // A row has one wait, which runs while it is past either limit. An alarm that stands has ended it.
+            let at_other_limit = || {
+                let other = past_other_limit(&trouble).filter(|it| standing.or(standing_for(it)).is_none())?;
+                before.waits.get(&other)
+            };
+            let last = before.waits.get(&trouble).or_else(at_other_limit);
             // The least patience of what is not yet in an alarm.
             let has_eased = standing.is_some_and(Episode::has_eased);
             let is_easing = sign == Sign::Eased;
@@ -139,12 +146,19 @@ impl Judge {
     }
 }
 
+/// `None` unless it is the certain breach of one of a row's two limits.
+fn past_other_limit(trouble: &Trouble) -> Option<Trouble> {
+    let Trouble::Breached(row) = trouble else { return None };
+    let other = if row.limit? == Side::Above { Side::Below } else { Side::Above };
+    Some(Trouble::Breached(RowName { limit: Some(other), ..row.clone() }))
+}
+
 #[cfg(test)]
 mod tests {
     use tiertrack_protocol::answers::Answers;
 
     use super::*;
-    use crate::{Breach, RowName};
+    use crate::Breach;
 
     fn present(patience: Millis) -> Option<Sign> {
         Some(Sign::Present { reason: String::new(), patience })
@@ -167,6 +181,29 @@ mod tests {
         let well = Some(Sign::Absent(5000));
         let rounds = [(0, present(5000)), (4, present(5000)), (5, well), (6, present(5000)), (10, present(5000))];
         assert_eq!(standing(rounds), [false; 5]);
+    }
+
+    /// The alarms that a row with two limits has raised after each round. Those are 10 s apart, and it is past this limit in each.
+    fn raised_while_past<const N: usize>(sides: [Option<Side>; N]) -> [usize; N] {
+        let (mut judge, mut record, mut time) = (Judge::default(), AlarmRecord::default(), 0);
+        sides.map(|past| {
+            time += 10_000;
+            let of = [Side::Above, Side::Below].map(|side| {
+                let sign = present(30_000).filter(|_| past == Some(side)).unwrap_or(Sign::Absent(time));
+                (Trouble::Breached(RowName { limit: Some(side), ..RowName::whole("q") }), sign)
+            });
+            record.apply(judge.weigh(&record, Signs { time, of: of.into(), waiting: Vec::new() }));
+            record.latest.len()
+        })
+    }
+
+    #[test]
+    fn a_row_that_swings_between_its_limits_has_one_wait() {
+        let (above, below) = (Some(Side::Above), Some(Side::Below));
+        assert_eq!(raised_while_past([above, below, above, below]), [0, 0, 0, 1]);
+        assert_eq!(raised_while_past([above, below, None, above, below]), [0; 5]);
+        // A live reading that comes ahead of its backlog must not page for the other limit.
+        assert_eq!(raised_while_past([below, below, below, below, above, below]), [0, 0, 0, 1, 1, 1]);
     }
 
     #[test]
