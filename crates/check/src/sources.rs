@@ -31,7 +31,7 @@ struct Case<'a> {
     ingress: &'a Ingress,
     /// When it had over an hour of readings to report.
     backlogs: &'a [Range<Ms>],
-    /// For each sensor, when each reading that was its newest was logged, and how old it then was.
+    /// For each sensor, when each reading that was its newest was logged, and its own time.
     logged: HashMap<usize, Vec<(Ms, Ms)>>,
     silences: Vec<Range<Ms>>,
     wrong_clocks: Vec<Range<Ms>>,
@@ -51,7 +51,7 @@ pub fn check(
 ) {
     let mut logged: HashMap<_, _> = fleet.depots[depot].sensors.iter().map(|&sensor| (sensor, Vec::new())).collect();
     for (logged_at, reading, _) in history.arrivals(fleet).filter(|(.., is_newest)| *is_newest) {
-        logged.entry(reading.sensor).or_default().push((logged_at, logged_at - reading.time));
+        logged.entry(reading.sensor).or_default().push((logged_at, reading.time));
     }
     let wrong_clocks = faults.wrong_clocks(Some(depot));
     let excused = watched.jumps();
@@ -213,9 +213,11 @@ impl Case<'_> {
         for (&sensor, times) in &self.logged {
             let is_working = self.fleet.sensors[sensor].steps.contains(&source.step);
             let grace = 2 * self.fleet.period(sensor).unwrap_or(0) + self.fleet.uploads_every(sensor).unwrap_or(0);
-            let (last_logged, age) =
+            let (last_logged, own_time) =
                 times[..times.partition_point(|it| Some(it.0) <= source.covered_to)].last().copied().unzip();
-            let is_behind = age > Some(BEHIND_AFTER + grace);
+            // A log may be ahead, but no reading came after an answer that covers it.
+            let came_by = last_logged.map(|at| at.min(received[0].max(*first)));
+            let is_behind = came_by.zip(own_time).is_some_and(|(came_by, time)| came_by - time > BEHIND_AFTER + grace);
             // A wrong clock leaves a log ahead for long afterwards.
             let has_true_dates = self.wrong_clocks.is_empty() && self.wrong_root_clocks.is_empty();
             let evidence =

@@ -98,5 +98,6 @@ fn a_link_to_a_sensors_day_opens_its_day() {
     go(&mut other, address.as_str().unwrap());
     other.see(".history [aria-current]", "day");
     // A day's steps are 6 min long, and the parts of its last are 6 s.
-    other.see(".freshness", "in the 6");
+    let is_of_a_day = |text: &String| ["in the 6 min from", "in the 6.0 s from"].iter().any(|it| text.contains(it));
+    until("the chart has a day's steps", || other.texts(".freshness").iter().any(is_of_a_day));
 }
