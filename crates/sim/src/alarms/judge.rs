@@ -1,14 +1,15 @@
 //! Which alarms must be raised and which must not, from the words of the manual. It takes the answers as true, since they have judges of their own.
 //!
 //! "`breached`: the whole interval is past the limit. `possibly_breached`: any of it is." "Every window is judged, however late it is filled in."
-//! "Only current data" clears one. Too few readings are "not raised at all unless the row had a sensor".
+//! A sliding row that reads `elapsed` is "`possibly_breached` at once, and `breached` once it has been past a limit for 60 s".
+//! "Only current data" clears one, and the row must be inside its limit for 5 s. Too few readings are "not raised at all unless the row had a sensor".
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use tiertrack_protocol::answers::{Answer, Answers, Row};
+use tiertrack_protocol::answers::{Answer, Answers, Row, Source};
 use tiertrack_query::{Millis, QueryId, Time};
-use tiertrack_root::{Episode, RowName, State, Trouble, Verdicts};
+use tiertrack_root::{Episode, RowName, Side, State, Trouble, Verdicts};
 
 use super::Limits;
 use crate::clock::Instant;
@@ -16,8 +17,13 @@ use crate::oracle::Oracle;
 use crate::plan::Plan;
 use crate::question::{Aggregate, Question};
 
-/// The longest that any alarm here waits, and some rounds more.
-const RAISED_WITHIN: Millis = 70_000;
+/// The manual's waits: for a stale depot or a silent sensor, for a stale row, and for what has never reported or late readings could undo.
+const NODE_WAIT: Millis = 5000;
+const ROW_WAIT: Millis = 10_000;
+const LONG_WAIT: Millis = 60_000;
+/// Some rounds, and an election.
+const SLACK: Millis = 10_000;
+const INSIDE_FOR: Millis = 5000;
 /// The 5 s that a new sensor is given, and a round or two.
 const WARM_UP: Millis = 10_000;
 /// Rounds that are further apart than this, by either clock, show nothing of the time between.
@@ -56,8 +62,8 @@ impl<'a> Scene<'a> {
         self.answers.answers.iter().filter_map(watch).collect()
     }
 
-    fn is_stale(&self, depot: &str) -> Option<bool> {
-        self.answers.sources.iter().find(|it| it.depot == depot).map(|it| it.stale)
+    fn source(&self, depot: &str) -> Option<&Source> {
+        self.answers.sources.iter().find(|it| it.depot == depot)
     }
 }
 
@@ -71,11 +77,30 @@ impl Watched<'_> {
         self.answer.rows.iter().filter(move |row| *row.group == *group)
     }
 
-    fn is_past(&self, row: &Row, certainly: bool) -> bool {
+    /// That `limit`, or either.
+    fn is_past(&self, row: &Row, certainly: bool, limit: Option<Side>) -> bool {
         let (low, high) = (row.low.unwrap_or(f64::MIN), row.high.unwrap_or(f64::MAX));
         let (least, most) = if certainly { (low, high) } else { (high, low) };
-        let Limits { above, below } = self.limits;
+        let above = self.limits.above.filter(|_| limit != Some(Side::Below));
+        let below = self.limits.below.filter(|_| limit != Some(Side::Above));
         row.value.is_some() && (above.is_some_and(|it| least > it) || below.is_some_and(|it| most < it))
+    }
+
+    /// The alarms that a row which does not tumble calls for. With two limits there is one for either, which the alarm of each will do for.
+    fn troubles(&self, row: &Row) -> Vec<Trouble> {
+        let name = |limit| RowName { query: self.answer.query.clone(), group: (*row.group).clone(), limit };
+        let sides = self.limits.above.and(self.limits.below).map(|_| [Some(Side::Above), Some(Side::Below)]);
+        let certain = sides.into_iter().flatten().chain([None]).filter(|&limit| self.is_past(row, true, limit));
+        let possible = self.is_past(row, false, None).then(|| Trouble::PossiblyBreached(name(None)));
+        certain.map(|limit| Trouble::Breached(name(limit))).chain(possible).collect()
+    }
+
+    fn wait_of(&self, trouble: &Trouble) -> Millis {
+        let sql = || self.question.text().sql;
+        let may_be_undone = matches!(trouble, Trouble::Breached(_))
+            && self.question.over.is_some()
+            && ["previous", "elapsed"].iter().any(|column| sql().contains(column));
+        if may_be_undone { LONG_WAIT } else { ROW_WAIT }
     }
 
     fn end_of(&self, row: &Row) -> Option<Time> {
@@ -105,8 +130,11 @@ pub struct Judge {
     /// The last round's instant, time and version of the state.
     last: (Instant, Time, u64),
     stretches: BTreeMap<(QueryId, Group), Vec<Stretch>>,
-    /// Since when each trouble has been seen in every round, with no alarm.
-    unraised: BTreeMap<Trouble, Instant>,
+    /// Since when each trouble has been seen in every round, with no alarm, and the longest that it has had to wait.
+    unraised: BTreeMap<Trouble, (Instant, Millis)>,
+    /// In these rounds, when each row that does not tumble was last past a limit, and last not certainly past any.
+    past_at: BTreeMap<Trouble, Instant>,
+    inside_at: BTreeMap<(String, Group), Instant>,
     /// Of rows.
     raised: u64,
     cleared: u64,
@@ -123,6 +151,7 @@ impl Judge {
         }
         let follows_on = scene.at - last.0 <= LONGEST_GAP && (0..=LONGEST_GAP).contains(&(time - last.1));
         watched.values().for_each(|query| self.follow_groups(query, time, follows_on));
+        self.follow_rows(&watched, scene.at, follows_on);
         self.check_raised(verdicts, &watched, scene)?;
         self.check_windows(verdicts, &watched)?;
         self.check_cleared(verdicts, &watched, scene)?;
@@ -141,6 +170,22 @@ impl Judge {
         }
     }
 
+    fn follow_rows(&mut self, watched: &BTreeMap<&str, Watched>, at: Instant, follows_on: bool) {
+        if !follows_on {
+            (self.past_at, self.inside_at) = Default::default();
+        }
+        for query in watched.values().filter(|it| !it.tumbles()) {
+            for row in &query.answer.rows {
+                if !query.is_past(row, true, None) {
+                    self.inside_at.insert((query.answer.query.clone(), (*row.group).clone()), at);
+                }
+                if self.is_full(query, row) {
+                    self.past_at.extend(query.troubles(row).into_iter().map(|trouble| (trouble, at)));
+                }
+            }
+        }
+    }
+
     fn was(&self, is_present: bool, query: &Watched, row: &Row, (from, to): (Time, Time)) -> bool {
         let mut stretches = self.stretches.get(&(query.answer.id, (*row.group).clone())).into_iter().flatten();
         stretches.any(|it| it.is_present == is_present && it.from + WARM_UP <= from && to <= it.to)
@@ -148,9 +193,12 @@ impl Judge {
 
     fn check_raised(&mut self, verdicts: &Verdicts, watched: &BTreeMap<&str, Watched>, scene: &Scene) -> Result<()> {
         for (trouble, reason) in &verdicts.raise {
-            if let Trouble::Stale(depot) = trouble {
-                ensure!(scene.is_stale(depot) == Some(true), "a false alarm is raised: {trouble:?}, {reason}");
-            }
+            let is_false = match trouble {
+                Trouble::Stale(depot) => !scene.source(depot).is_some_and(|it| it.stale),
+                Trouble::Silent(depot) => scene.source(depot).is_none_or(|it| it.silent.is_empty()),
+                _ => false,
+            };
+            ensure!(!is_false, "a false alarm is raised: {trouble:?}, {reason}");
             let Some((name, certainly)) = breach_of(trouble) else { continue };
             let query = &watched[name.query.as_str()];
             self.raised += 1;
@@ -165,8 +213,16 @@ impl Judge {
                 ensure!(!is_again, "a group that has left raises its alarm again: {trouble:?}, {reason}");
                 continue;
             }
-            let is_past = query.rows(&name.group).any(|row| query.is_past(row, certainly));
+            let is_past = query.rows(&name.group).any(|row| query.is_past(row, certainly, name.limit));
             ensure!(is_past || query.tumbles(), "a false alarm is raised: {trouble:?}, {reason}");
+            let reads_two =
+                matches!(query.question.aggregate, Aggregate::Elapsed | Aggregate::Weighted | Aggregate::Rise);
+            let inside_at = self.inside_at.get(&(name.query.clone(), name.group.clone()));
+            let is_early = inside_at.is_some_and(|at| scene.at - at < LONG_WAIT - SLACK);
+            ensure!(
+                !(certainly && reads_two && query.question.over.is_some() && is_early),
+                "an alarm does not wait for late readings: {trouble:?}, {reason}, inside at {inside_at:?}"
+            );
         }
         Ok(())
     }
@@ -176,7 +232,7 @@ impl Judge {
             let (name, certainly) = breach_of(&breach.trouble).expect("only rows have windows");
             let query = &watched[name.query.as_str()];
             for row in query.rows(&name.group).filter(|row| row.window.is_some_and(|it| breach.windows.contains(&it))) {
-                ensure!(query.is_past(row, certainly), "a false alarm is raised: {breach:?}, for {row:?}");
+                ensure!(query.is_past(row, certainly, name.limit), "a false alarm is raised: {breach:?}, for {row:?}");
                 let (start, end) = row.window.zip(query.end_of(row)).expect("it has a window");
                 let is_short = query.question.aggregate == Aggregate::Count && row.low < query.limits.below;
                 let is_for_absence = is_short && self.was(false, query, row, (start, end));
@@ -189,19 +245,21 @@ impl Judge {
 
     fn check_cleared(&mut self, verdicts: &Verdicts, watched: &BTreeMap<&str, Watched>, scene: &Scene) -> Result<()> {
         for trouble in verdicts.clear.iter().filter(|it| scene.state.alarms().get(it).is_some_and(Episode::stands)) {
-            if let Trouble::Stale(depot) = trouble {
-                ensure!(scene.is_stale(depot) != Some(true), "an alarm is cleared with no proof: {trouble:?}");
-            }
-            let Some((name, certainly)) = breach_of(trouble) else { continue };
+            let lacks_proof = match trouble {
+                Trouble::Stale(depot) => scene.source(depot).is_some_and(|it| it.stale),
+                Trouble::Silent(depot) => scene.source(depot).is_some_and(|it| it.stale || !it.silent.is_empty()),
+                _ => false,
+            };
+            ensure!(!lacks_proof, "an alarm is cleared with no proof: {trouble:?}");
+            let Some((name, _)) = breach_of(trouble) else { continue };
             let Some(query) = watched.get(name.query.as_str()).filter(|it| it.working.contains(&name.group)) else {
                 continue;
             };
             self.cleared += 1;
             let row = query.rows(&name.group).next_back();
             let is_current = row.is_some_and(|it| !it.held && it.stale_sources == 0 && it.covered_to.is_some());
-            // Each of two limits has an alarm of its own, and an open window is not yet too low.
-            let is_judged = name.limit.is_none() && !query.tumbles();
-            let is_past = row.is_some_and(|row| is_judged && query.is_past(row, certainly) && self.is_full(query, row));
+            // Coverage moves by a report at a time, and so may gain a few seconds on the rounds.
+            let is_past = self.past_at.get(trouble).is_some_and(|at| scene.at - at < INSIDE_FOR / 2);
             ensure!(is_current && !is_past, "an alarm is cleared with no proof: {trouble:?}, by {row:?}");
         }
         Ok(())
@@ -220,22 +278,31 @@ impl Judge {
         scene: &Scene,
         follows_on: bool,
     ) -> Result<()> {
-        let stale = scene.answers.sources.iter().filter(|it| it.stale).map(|it| Trouble::Stale(it.depot.to_string()));
-        let breached = watched.values().filter(|it| !it.tumbles()).flat_map(|query| {
-            let rows = query.answer.rows.iter().filter(|row| query.is_past(row, true) && self.is_full(query, row));
-            rows.map(|row| {
-                Trouble::Breached(RowName { group: (*row.group).clone(), ..RowName::whole(&query.answer.query) })
-            })
+        let of_depots = scene.answers.sources.iter().filter_map(|it| {
+            let (depot, wait) = (it.depot.to_string(), |has_reported| if has_reported { NODE_WAIT } else { LONG_WAIT });
+            match it.stale {
+                true => Some((Trouble::Stale(depot), wait(it.covered_to.is_some()))),
+                false => it.silent.values().min().map(|last| (Trouble::Silent(depot), wait(last.is_some()))),
+            }
         });
-        let standing = scene.state.alarms().iter().filter(|it| it.1.stands()).map(|(trouble, _)| match trouble {
-            Trouble::Breached(row) => Trouble::Breached(RowName { limit: None, ..row.clone() }),
-            other => other.clone(),
+        let of_rows = watched.values().filter(|it| !it.tumbles()).flat_map(|query| {
+            let troubles =
+                query.answer.rows.iter().filter(|row| self.is_full(query, row)).flat_map(|row| query.troubles(row));
+            troubles.map(|trouble| (query.wait_of(&trouble), trouble)).map(|(wait, trouble)| (trouble, wait))
+        });
+        let standing = scene.state.alarms().iter().filter(|it| it.1.stands()).flat_map(|(trouble, _)| {
+            let of_either =
+                if let Trouble::Breached(row) = trouble { Some(RowName { limit: None, ..row.clone() }) } else { None };
+            of_either.map(Trouble::Breached).into_iter().chain([trouble.clone()])
         });
         let standing = BTreeSet::from_iter(standing);
-        let since = |trouble: &Trouble| self.unraised.get(trouble).copied().filter(|_| follows_on).unwrap_or(scene.at);
-        let unraised = stale.chain(breached).filter(|it| !standing.contains(it)).map(|it| (since(&it), it));
-        self.unraised = unraised.map(|(since, trouble)| (trouble, since)).collect();
-        let missed = self.unraised.iter().find(|(_, since)| scene.at - **since > RAISED_WITHIN);
+        let unraised = of_depots.chain(of_rows).filter(|it| !standing.contains(&it.0)).map(|(trouble, wait)| {
+            let (since, longest) =
+                self.unraised.get(&trouble).copied().filter(|_| follows_on).unwrap_or((scene.at, wait));
+            (trouble, (since, longest.max(wait)))
+        });
+        self.unraised = unraised.collect();
+        let missed = self.unraised.iter().find(|(_, (since, wait))| scene.at - since > wait + SLACK);
         ensure!(missed.is_none(), "an alarm is missed: {missed:?}");
         Ok(())
     }
@@ -243,13 +310,14 @@ impl Judge {
     pub fn check_no_window_is_missed(&self, scene: &Scene) -> Result<()> {
         let record = scene.state.alarm_record();
         for query in scene.watched().values().filter(|it| it.tumbles()) {
-            for row in query.answer.rows.iter().filter(|row| row.settled && query.is_past(row, true)) {
+            for row in query.answer.rows.iter().filter(|row| row.settled && query.is_past(row, true, None)) {
                 let (start, end) = row.window.zip(query.end_of(row)).expect("it has a window");
                 // A window is judged 15 s after its end at the latest.
                 if self.was(true, query, row, (start, end + 2 * WARM_UP)) {
                     let mut episodes = record.latest.iter().chain(record.history().map(|it| (it.1, it.2)));
                     let stood_for_it = episodes.any(|(trouble, episode)| {
-                        matches!(trouble, Trouble::Breached(it) if it.query == query.answer.query && it.group == *row.group)
+                        matches!(trouble, Trouble::Breached(it)
+                            if it.query == query.answer.query && it.group == *row.group && query.is_past(row, true, it.limit))
                             && episode.windows.as_ref().is_some_and(|windows| windows.contains(&start))
                     });
                     ensure!(stood_for_it, "a window's alarm is missed: {}, {row:?}", query.answer.query);

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use tiertrack_protocol::maintenance::{Maintenance, MaintenanceWindow};
 use tiertrack_query::{Extent, Time, Version};
-use tiertrack_root::{Acknowledgement, Change, Command, ExcursionId, State};
+use tiertrack_root::{Acknowledgement, Change, Command, Excursion, ExcursionId, State};
 
 use crate::roster::{Node, Roster};
 use crate::staff::is_staffs;
@@ -24,17 +24,29 @@ pub struct Judge {
     pages: BTreeMap<String, Vec<Time>>,
     /// When each note that was made at the roots came. Its date may be anything, and is true if it is within a second of that.
     arrivals: BTreeMap<(String, String, String), Time>,
+    /// Those that were over, and were owed nothing, when a change of maintenance came that is dated before their ends. That takes a step of the
+    /// roots' time, or a reading that is dated ahead. It cannot undo what had already happened, so they may page for it, and need not.
+    paid: BTreeMap<String, Extent>,
 }
 
 impl Judge {
-    pub fn note(&mut self, command: &Command, state: &State) {
+    pub fn note(&mut self, command: &Command, state: &State, roster: &Roster) {
         let Command::Admin { time, change, .. } = command else { return };
         // Roots that take a change have gathered all that a restore can bring back.
         self.forget_what_a_restore_undid(state);
+        let ends_later =
+            |(_, it): &(ExcursionId, &Excursion)| matches!(change, Change::Maintain(_)) && it.end > Some(*time);
+        for (id, it) in state.excursions().newest_first(None, false).filter(ends_later) {
+            if self.check_is_not_missed((id, it), *time, state, roster).is_ok() {
+                self.paid.insert(text_of(id, state), it.extent(id));
+            }
+        }
         match change {
             Change::Maintain(Maintenance::Add(window)) => self.windows.push(((**window).clone(), None)),
             Change::Maintain(Maintenance::End(id)) => {
-                self.windows.iter_mut().filter(|it| it.0.id == *id).for_each(|it| it.1 = Some(*time));
+                // One that was ended has a longer id, and can be ended again once the roots' time has stepped back.
+                let is_it = |it: &MaintenanceWindow| id.split('-').next() == Some(&it.id);
+                self.windows.iter_mut().filter(|it| is_it(&it.0)).for_each(|it| it.1 = Some(*time));
             }
             _ => drop(self.versions.insert(state.catalog().version + 1, *time)),
         }
@@ -122,31 +134,41 @@ impl Judge {
     }
 
     pub fn check_none_is_missed(&self, now: Time, state: &State, roster: &Roster) -> Result<()> {
-        for (id, it) in
-            state.excursions().newest_first(None, false).filter(|it| !it.1.is_explained && !it.1.is_withdrawn())
-        {
-            let (extent, text) = (it.extent(id), text_of(id, state));
-            let Some(free) = self.last_free((id, extent), now, state, roster) else { continue };
-            let is_held = |time| self.is_held(id, time, state, roster);
-            // A reading may be dated ahead, so only the end of a hold is a time by the roots' clock.
-            let from = if extent.start < free && is_held(free - 1) { free } else { Time::MIN };
-            let could_page = |time| {
-                // Once the hold that it ended in is over, no later maintenance holds its page.
-                let since = |end| self.turns(state).filter(move |turn| (end..=time).contains(turn)).chain([end - 1]);
-                let is_over = extent.end.is_some_and(|end| end <= time && !since(end).all(is_held));
-                from.max(extent.explained_until.unwrap_or(from)) <= time && (is_over || !is_held(time))
-            };
-            let made_at = |note: &Acknowledgement| {
-                let came = self.arrivals.get(&(text.clone(), note.by.clone(), note.note.clone())).copied();
-                came.filter(|came| (note.at - came).abs() > 1000).unwrap_or(note.at)
-            };
-            let (pages, notes) = (self.pages.get(&text), Vec::from_iter(it.notes().map(made_at)));
-            ensure!(
-                pages.is_some_and(|all| all.iter().any(|&at| from <= at)) || notes.iter().copied().any(could_page),
-                "a page is missed: {text}, {id:?}, {extent:?}, is free from {free}, and has pages {pages:?} and notes {notes:?} at {now}, under {:?}",
-                self.windows
-            );
-        }
+        let record = state.excursions();
+        let all = record.newest_first(None, false);
+        all.filter(|it| !it.1.is_explained && !it.1.is_withdrawn())
+            .try_for_each(|it| self.check_is_not_missed(it, now, state, roster))
+    }
+
+    fn check_is_not_missed(
+        &self,
+        (id, it): (ExcursionId, &Excursion),
+        now: Time,
+        state: &State,
+        roster: &Roster,
+    ) -> Result<()> {
+        let (extent, text) = (it.extent(id), text_of(id, state));
+        let free = self.last_free((id, extent), now, state, roster);
+        let Some(free) = free.filter(|_| self.paid.get(&text) != Some(&extent)) else { return Ok(()) };
+        let is_held = |time| self.is_held(id, time, state, roster);
+        // A reading may be dated ahead, so only the end of a hold is a time by the roots' clock.
+        let from = if extent.start < free && is_held(free - 1) { free } else { Time::MIN };
+        let could_page = |time| {
+            // Once the hold that it ended in is over, no later maintenance holds its page.
+            let since = |end| self.turns(state).filter(move |turn| (end..=time).contains(turn)).chain([end - 1]);
+            let is_over = extent.end.is_some_and(|end| end <= time && !since(end).all(is_held));
+            from.max(extent.explained_until.unwrap_or(from)) <= time && (is_over || !is_held(time))
+        };
+        let made_at = |note: &Acknowledgement| {
+            let came = self.arrivals.get(&(text.clone(), note.by.clone(), note.note.clone())).copied();
+            came.filter(|came| (note.at - came).abs() > 1000).unwrap_or(note.at)
+        };
+        let (pages, notes) = (self.pages.get(&text), Vec::from_iter(it.notes().map(made_at)));
+        ensure!(
+            pages.is_some_and(|all| all.iter().any(|&at| from <= at)) || notes.iter().copied().any(could_page),
+            "a page is missed: {text}, {id:?}, {extent:?}, is free from {free}, and has pages {pages:?} and notes {notes:?} at {now}, under {:?}",
+            self.windows
+        );
         Ok(())
     }
 

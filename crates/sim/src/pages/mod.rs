@@ -54,7 +54,7 @@ impl World {
     /// Call with each command, before it is applied.
     pub fn note_for_pagers(&mut self, command: &Command) {
         if let Some(on_call) = &mut self.on_call {
-            on_call.judge.note(command, &self.control.state);
+            on_call.judge.note(command, &self.control.state, &self.oracle.roster);
         }
     }
 
