@@ -35,5 +35,23 @@ No page was lost or silenced, and no cursor, row, excursion or note differed. To
 | A backup, with depots' packages installed early | 38 | 178,479 | 363,926 | 12 s | 0 |
 
 **Forks.** Once the merging of histories had been deleted, 21 more of the simulator's logs differed, and badly: the replay waited for a hub for good, took no later report or change, and ended as an epoch at an older catalog. Each had a restore after which 0.5.0 had merged a fork.
-The six logs that real programs wrote have none, so no test in the repository saw it. To bring back 200 lines for the few minutes after such a restore was not worth it yet, so [the folder is refused](../docs/known-issues/stuck-or-late/a-folder-of-0.5.0-is-refused-just-after-some-restores.md) as soon as a command offers a block that parts from the history.
+The six logs that real programs wrote have none, so no test in the repository saw it. To bring back 200 lines for the few minutes after such a restore was not worth it yet, so the folder was refused as soon as a command offers a block that parts from the history.
 That refuses just those 21 of 573. Next to try: keep that release's `forks.rs` for replays alone.
+
+**Both were then mended,** since each broke the promise that what a release stored opens whole. The earlier judgement, that they were too rare to be worth the code, was wrong by that promise.
+
+| Change | Logs of 573 that differ or are refused |
+|---|---|
+| Before | 46 |
+| 0.5.0's gathering and forks, copied into `root/src/state/earlier` | 27 |
+| A new founding keeps the flags of a replay, and excursions keep their notes' dates until the log ends | 5 |
+| Explanations end by the roots' clock, as they did | 0 |
+
+- The replay had approximated gathering with the present code and a few branches. A copy is longer, but it took those branches out of the live path, and reads a snapshot that was taken in the middle of a fork.
+  It could not go in `crates/migrate`: it runs inside ticks, and changes private state.
+- A new founding builds a fresh state, and so dropped the flag that says "this is a replay". The approximation had hidden that.
+- Notes had been judged twice: roughly by a step, which has no catalog, and again at the end, with replayed notes in another form beside them. Now the step only keeps the dates, and one function gives 0.5.0's verdict on them.
+  A note that is dated far ahead stopped no page in 0.5.0 until its date, so it pages.
+- The last five differed by one tick in when a page began. That is not idle: the time becomes a label, so Alertmanager would page again.
+
+Six of those logs are now in `crates/migrate/logs/0.5.0/simulated`. To make more, have `ControlRoom::apply` in 0.5.0's simulator keep each command since a snapshot, and write them with the state.

@@ -25,7 +25,7 @@ fn logs() -> PathBuf {
 
 /// All that users can see of it, a line for each thing.
 fn shown(state: &State) -> Vec<String> {
-    let (catalog, record, time) = (state.catalog(), state.excursions(), state.recorded_time().unwrap());
+    let (catalog, record, time) = (state.catalog(), state.excursions(), state.recorded_time().unwrap_or(0));
     let mut lines = vec![format!("version {}, catalog {}", state.version(), catalog.version)];
     lines.push(format!("awaited {:?}", Vec::from_iter(state.depots_to_catch_up())));
     lines.extend(catalog.depot_ids().into_iter().map(|depot| format!("cursor {depot} {:?}", state.cursor(depot))));
@@ -43,14 +43,23 @@ fn shown(state: &State) -> Vec<String> {
     lines
 }
 
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let all = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    all.flat_map(|it| if it.is_dir() { files_in(&it) } else { vec![it] }).collect()
+}
+
+fn difference(file: &Path) -> Option<String> {
+    let [replayed, recorded] = replayed_and_recorded(file).each_ref().map(shown).map(BTreeSet::from_iter);
+    let (gained, lost) = (&replayed - &recorded, &recorded - &replayed);
+    (replayed != recorded).then(|| format!("{} has gained {gained:#?} and lost {lost:#?}", file.display()))
+}
+
+/// `LOGS` may name another folder of such files.
 #[test]
 fn every_recorded_log_replays_to_the_same_cursors_answers_excursions_and_notes() {
-    let files = fs::read_dir(logs()).unwrap().flat_map(|release| fs::read_dir(release.unwrap().path()).unwrap());
-    for file in files.map(|file| file.unwrap().path()) {
-        let [replayed, recorded] = replayed_and_recorded(&file).each_ref().map(shown).map(BTreeSet::from_iter);
-        let (gained, lost) = (&replayed - &recorded, &recorded - &replayed);
-        assert!(replayed == recorded, "{} has gained {gained:#?} and lost {lost:#?}", file.display());
-    }
+    let files = files_in(&std::env::var_os("LOGS").map_or_else(logs, PathBuf::from));
+    let differences = Vec::from_iter(files.iter().filter_map(|file| difference(file)));
+    assert!(differences.is_empty(), "{}\n{} of {} differ", differences.join("\n"), differences.len(), files.len());
 }
 
 #[test]
@@ -69,11 +78,4 @@ fn the_recorded_logs_have_something_of_each_kind_to_compare() {
 #[test]
 fn roots_of_release_0_5_that_were_waiting_after_a_restore_begin_an_epoch() {
     assert!(replayed_and_recorded(&logs().join("0.5.0/waiting")).iter().all(State::awaits_an_operator));
-}
-
-/// The simulator of that release wrote it. Restored roots took a note before they had heard a hub that had later changes.
-#[test]
-#[should_panic(expected = "joined two histories")]
-fn known_issue_a_folder_of_0_5_is_refused_if_a_restore_has_just_joined_two_histories() {
-    replayed_and_recorded(&logs().with_file_name("refused-logs").join("forked"));
 }

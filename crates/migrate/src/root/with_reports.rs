@@ -6,16 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use tiertrack_protocol::history::Block;
 use tiertrack_query::{DepotId, Millis};
 use tiertrack_root::{Reached, State};
 
 use super::{end_release, state_to_replay_on};
 use crate::{Error, Release, Value};
-
-const FORKED: &str = "its roots were restored a short while ago, and joined two histories of the catalog, which this release cannot do \
-    again. Nothing has been changed. Run the earlier release once more, take a backup, and give that to `tiertrack migrate`. Or accept the \
-    loss of all since the restore, with `tiertrack migrate --call-it-a-restore` on this root's data folder";
 
 /// How far reports have taken each depot, by their generation.
 type Claims = BTreeMap<(DepotId, u64), Reached>;
@@ -33,9 +28,6 @@ pub(super) fn replay(
                 for command in release.decode("Commands", commands)?.items() {
                     note_claims(&mut claims, &made, command)?;
                     made.apply(command.clone().read()?);
-                    if release == Release::V0_5 && restore_id.is_none() && offers_a_fork(&made, command)? {
-                        return Err(Error::new(FORKED));
-                    }
                 }
             }
             // What that release had made of an older folder.
@@ -63,17 +55,6 @@ fn begin(release: Release, snapshot: Option<&[u8]>) -> Result<State, Error> {
         state.act_as_release_0_4();
     }
     Ok(state)
-}
-
-/// Whether a command has a block that parts from the state's history. Release 0.5.0 merged those, and all that it did next rests on that.
-fn offers_a_fork(state: &State, command: &Value) -> Result<bool, Error> {
-    let heard = command.of_variant("Link").map(|link| link.get("event.event")).transpose()?;
-    let message = heard.and_then(|it| it.of_variant("Heard")).map(|it| it.get("message")).transpose()?;
-    let of_file = command.of_variant("HistoryOf").and_then(|it| it.items().nth(1));
-    let Some(blocks) = message.and_then(|it| it.of_variant("History")).or(of_file) else { return Ok(false) };
-    let history = state.history();
-    let has_rival = |block: &Block| history.blocks().iter().skip(1).any(|own| own.previous == block.previous);
-    Ok(blocks.clone().read::<Vec<Block>>()?.iter().any(|block| has_rival(block) && !history.holds(block)))
 }
 
 /// Call before the command is applied.

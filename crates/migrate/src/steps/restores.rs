@@ -11,7 +11,6 @@ use crate::{Error, Value};
 pub const STEPS: Steps = &[
     ("State", Step::Rewrite(name_the_phase)),
     ("CatchUp", Step::Drop(&["restored_at", "unheard"])),
-    ("HistoryRecord", Step::Drop(&["forks"])),
     ("Registry", Step::Drop(&["new_keys", "former_root_keys"])),
 ];
 
@@ -30,12 +29,21 @@ fn name_the_phase(state: &mut Value) -> Result<(), Error> {
     let head = |it: Head| {
         Value::record([("blocks", (it.blocks as u64).into()), ("first", it.first.into()), ("last", it.last.into())])
     };
-    let heads = old.copy::<BTreeMap<HubId, (Head, Standing)>>("heads")?.into_iter();
-    let heads = heads.map(|(hub, it)| (hub.into(), Value::List(vec![head(it.0), (it.1 != Standing::Unheard).into()])));
+    let heads: BTreeMap<HubId, (Head, Standing)> = old.copy("heads")?;
+    let parted = heads.iter().filter(|(_, it)| it.1 == Standing::Parted).map(|(&hub, _)| hub.into());
+    let mut gathering = vec![("parted", Value::List(parted.collect()))];
+    gathering.extend(["asked", "turned_up", "abandoned"].into_iter().filter_map(|it| Some((it, old.take(it).ok()?))));
+    gathering.extend(state.take("history.forks").ok().map(|forks| ("forks", forks)));
+    let witnesses = old.get("witnesses").ok().and_then(|it| it.items().next());
+    gathering.push(("witnesses", witnesses.map(|it| it.get("roots").cloned()).transpose()?.into()));
+    let heads = heads
+        .into_iter()
+        .map(|(hub, it)| (hub.into(), Value::List(vec![head(it.0), (it.1 != Standing::Unheard).into()])));
     let mut fields = vec![("origin", origin), ("wait", wait), ("heads", Value::Map(heads.collect()))];
     for (field, was) in [("shown", "settled"), ("given_up", "given_up"), ("put_off", "put_off")] {
         fields.extend(old.take(was).ok().map(|value| (field, value)));
     }
+    fields.push(("gathering", Value::record(gathering)));
     state.set("restore", Value::record(fields))
 }
 

@@ -131,7 +131,7 @@ impl State {
 
     /// Call when a depot has a link to a hub.
     pub(super) fn resume_arrears(&mut self, id: DepotId) {
-        if self.is_let_go(id) && self.owes(id) {
+        if self.is_let_go(id) && self.owes(id) && !self.would_miss_revival(id) {
             self.note_heard_of(id, self.now);
             self.readmit(id);
             self.revive_with_depot(id);

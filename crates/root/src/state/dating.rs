@@ -24,7 +24,7 @@ pub(crate) struct Dating {
 }
 
 /// The time, given that the roots' is `now`. It is they who are behind only if the depot's clock and readings both say so.
-fn present(cursor: Cursor, now: Time) -> Time {
+pub(super) fn present(cursor: Cursor, now: Time) -> Time {
     cursor.newest.min(now + 1000 * Time::from(cursor.clock_error)).max(now)
 }
 

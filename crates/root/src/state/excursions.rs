@@ -12,6 +12,7 @@ mod belated;
 mod comparing;
 mod cuts;
 mod depot_notes;
+mod earlier_notes;
 mod edited_rules;
 mod events;
 mod explanations;
@@ -105,6 +106,8 @@ pub struct Excursion {
     uploaded_to: Option<Time>,
     #[serde(default)]
     alerts: AlertHistory,
+    /// Only while a state is being converted.
+    note_dates: Option<Box<earlier_notes::NoteDates>>,
     /// Under release 0.5.0, late readings may have split its run. The last part had lasted its `for` by this time, so no cut ends it sooner.
     #[serde(default)]
     reaches_to: Option<Time>,

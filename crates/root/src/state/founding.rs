@@ -8,6 +8,7 @@ use tiertrack_protocol::{Role, Token, TokenHash, Tuning};
 use tiertrack_query::{Catalog, HubId, Time};
 
 use super::State;
+use super::earlier::Gathering;
 use super::history::HistoryRecord;
 use super::restore::Wait;
 use crate::vault::VaultStep;
@@ -108,6 +109,8 @@ impl State {
         let mut old = std::mem::take(self);
         *self = State {
             version: old.version,
+            is_as_release_0_4: old.is_as_release_0_4,
+            is_as_release_0_5: old.is_as_release_0_5,
             ticks: old.ticks,
             now: old.now,
             leader: old.leader,
@@ -130,7 +133,9 @@ impl State {
         tokens.into_iter().for_each(|(name, token, time)| self.access.add_token(name, token, time));
         self.recall_joins(&revocations.joins);
         self.access.revoke(revocations);
-        if !self.is_as_release_0_5 {
+        if self.is_as_release_0_5 {
+            self.restore.gathering = Gathering::after_founding_again(old.history.own.head());
+        } else {
             catalog.note_forgotten_moves(|_| fleets.values().copied().fold(first.time, Time::max));
         }
         catalog.history.recall_times(&fleets);

@@ -5,7 +5,7 @@ use tiertrack_protocol::history::{Act, Block, Entry, Hash, Head, History, head_o
 use tiertrack_query::{Edition, Time};
 
 use super::State;
-use super::restore::{Origin, Wait};
+use super::restore::{Origin, Restore, Wait};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct HistoryRecord {
@@ -96,6 +96,15 @@ impl State {
         self.history_head() != before
     }
 
+    /// Makes a change that another history has at another place, as release 0.5.0 did.
+    pub(super) fn enter_again(&mut self, entry: Entry) {
+        let version = if entry.act.changes_catalog() { entry.version } else { self.catalog.version };
+        let entry = Entry { version, ..entry };
+        self.history.own.append(&entry);
+        self.history.unhurried = 0;
+        self.replay(entry);
+    }
+
     /// Returns whether it was the next.
     pub(super) fn take_block(&mut self, block: Block) -> bool {
         let (block, is_last) = (Block { signature: None, ..block }, block.is_last);
@@ -128,12 +137,13 @@ impl State {
     }
 
     /// Where there was one more entry, there may be others.
-    fn await_the_rest(&mut self) {
+    pub(super) fn await_the_rest(&mut self) {
         if self.restore.origin == Origin::Upgrade {
             self.restore.origin = Origin::Founding;
         }
         if std::mem::replace(&mut self.restore.wait, Wait::History) == Wait::None {
-            self.restore.shown.retain(|&hub| self.hubs[hub as usize].is_connected());
+            let Restore { shown, given_up, .. } = &mut self.restore;
+            shown.retain(|hub| self.hubs[*hub as usize].is_connected() || given_up.contains(hub));
         }
     }
 }

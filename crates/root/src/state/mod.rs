@@ -284,7 +284,8 @@ impl State {
             }
             Command::Link { root, clock, event } => self.hear(root, clock, event),
             Command::SetTime(time) => self.set_time(time, None),
-            Command::History(blocks) | Command::HistoryOf(_, blocks) => self.take_blocks_of_earlier_release(blocks),
+            Command::History(blocks) => self.gather_from_file(Default::default(), blocks),
+            Command::HistoryOf(file, blocks) => self.gather_from_file(file, blocks),
             Command::LongerHistory(file) => self.hear_of_longer_file(file),
             Command::HistoryShown { root, file, roots } => self.hear_witness(root, file, roots),
             Command::RootLost(root) => self.lose_root(root),

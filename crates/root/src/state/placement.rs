@@ -221,7 +221,7 @@ impl State {
                     changed.push(depot);
                 }
                 // It may be added, brought back or revived by a change that is yet to come.
-                _ if self.counts_nothing() => {
+                _ if self.counts_nothing() || known.is_some_and(|depot| self.would_miss_revival(depot)) => {
                     self.restore.put_off.insert(hub);
                     unknown.extend(link.map(|_| (name, None)));
                 }

@@ -18,6 +18,7 @@ use tiertrack_protocol::timing::HISTORY_RETRY;
 use tiertrack_query::{HubId, Problems, Time};
 
 use super::State;
+use super::earlier::Gathering;
 use crate::command::Mail;
 use crate::{Change, Outcome};
 
@@ -71,6 +72,8 @@ pub(super) struct Restore {
     /// While no token is taken: the roots that have shown files of their own. One may have been down during a revocation, but not most.
     #[serde(default)]
     witnesses: Option<BTreeSet<String>>,
+    #[serde(default)]
+    pub gathering: Gathering,
 }
 
 /// The end of a history that has more than the roots'. It is read for its revocations, which can conflict with nothing.
@@ -98,6 +101,7 @@ impl Restore {
     /// The hub is taken to have the roots' own history, unless it names another.
     pub fn relinked(&mut self, hub: HubId, own: Head) {
         self.heads.insert(hub, (own, false));
+        self.gathering.forget(hub);
         self.reading.take_if(|it| it.hub == hub);
     }
 
@@ -205,8 +209,7 @@ impl State {
     }
 
     fn counts_as_a_hub(&self, hub: HubId) -> bool {
-        let is_shut_out = !self.is_as_release_0_4 && self.is_hub_shut_out(hub);
-        !self.catalog.hubs[hub as usize].retired && !self.restore.given_up.contains(&hub) && !is_shut_out
+        !self.catalog.hubs[hub as usize].retired && !self.restore.given_up.contains(&hub) && !self.is_hub_shut_out(hub)
     }
 
     fn have_most_hubs_shown(&self) -> bool {
@@ -251,6 +254,9 @@ impl State {
 
     /// Call at each tick, and when a hub, the vault or the history has moved on.
     pub(super) fn review_restore(&mut self) {
+        if self.is_as_release_0_5 {
+            return self.gather();
+        }
         for (hub, (head, has_answered)) in self.restore.heads.clone() {
             if self.hubs[hub as usize].active_link().is_none() {
                 self.restore.heads.remove(&hub);
@@ -275,10 +281,7 @@ impl State {
 
     fn needs_no_proof(&self, hub: HubId, head: Head) -> bool {
         let (restore, is_own) = (&self.restore, head.first == self.history().head().first);
-        match self.is_as_release_0_5 {
-            true => !is_own && self.history.earlier.is_none(),
-            false => is_own && restore.origin == Origin::Folder && !restore.was_loaded && !restore.shown.contains(&hub),
-        }
+        is_own && restore.origin == Origin::Folder && !restore.was_loaded && !restore.shown.contains(&hub)
     }
 
     /// One hub is asked at a time, since most have the same.
@@ -308,7 +311,7 @@ impl State {
     /// Their signatures have been checked, but not whether the signers are revoked.
     pub(super) fn hear_history(&mut self, hub: HubId, blocks: Vec<Block>) {
         if self.is_as_release_0_5 {
-            return self.take_blocks_of_earlier_release(blocks);
+            return self.gather_from_hub(hub, blocks);
         }
         let Some(mut reading) = self.restore.reading.take_if(|it| it.hub == hub) else { return };
         let is_trusted = |block: &Block| block.signature.as_ref().is_some_and(|it| !self.is_revoked(it.serial));
@@ -378,8 +381,11 @@ impl State {
             return Outcome::Refused(Problems(vec![format!("there is no hub named {name}")]));
         }
         self.give_up_on_holders(&who, time, &names.iter().map(|name| self.index.hubs[name]).collect());
-        let is_unheard =
-            |hub| self.counts_as_a_hub(hub) && !self.restore.shown.contains(&hub) && !self.is_as_release_0_5;
+        if self.is_as_release_0_5 {
+            self.gather_without(who, time, names);
+            return Outcome::Done;
+        }
+        let is_unheard = |hub| self.counts_as_a_hub(hub) && !self.restore.shown.contains(&hub);
         names.retain(|name| self.awaited_hubs().any(|it| it.0 == name) || is_unheard(self.index.hubs[name]));
         if !names.is_empty() {
             for hub in Vec::from_iter(names.iter().map(|name| self.index.hubs[name])) {
@@ -406,6 +412,9 @@ impl State {
     }
 
     pub(super) fn hear_witness(&mut self, root: String, file: Testimony, roots: usize) {
+        if self.is_as_release_0_5 {
+            return self.gather_witness(root, file, roots);
+        }
         self.restore.witnesses.take_if(|shown| {
             shown.extend((file == Testimony::Own).then_some(root));
             2 * shown.len() > roots

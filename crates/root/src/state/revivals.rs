@@ -29,7 +29,7 @@ impl State {
             || self.change_unasked(now, Act::Revived { depot, sensors: sensors.into_iter().collect() })
     }
 
-    fn gone_with(&self, depot: DepotId) -> Vec<(SensorNo, Time)> {
+    pub(super) fn gone_with(&self, depot: DepotId) -> Vec<(SensorNo, Time)> {
         let now = self.ticked_at.unwrap_or(0);
         self.catalog.gone_with(depot, self.cursor(depot).fleet, now).into_iter().map(|no| (no, now)).collect()
     }
@@ -49,7 +49,7 @@ impl State {
 
     /// Call before a retired depot that was let go is placed again.
     pub(super) fn revive_with_depot(&mut self, depot: DepotId) {
-        if !self.is_as_release_0_4 {
+        if !self.is_as_release_0_4 && !self.puts_off_revival(depot) {
             self.revive(depot, &self.gone_with(depot));
         }
     }

@@ -87,8 +87,12 @@ impl State {
             if !is_copy {
                 self.excursions.list_note(id, note.clone(), <[_]>::len);
             }
+            if self.is_as_release_0_5() {
+                self.date_note(id, given.at, Some(given.counts_at()), is_copy);
+                continue;
+            }
             // A retry has the `seen_at` of its first, and so can answer nothing more than that did.
-            let may_be_late = is_copy && (!given.is_dated_by_author() || self.is_as_release_0_5());
+            let may_be_late = is_copy && !given.is_dated_by_author();
             let most = if may_be_late { Weight::Repeated } else { Weight::Taken };
             self.judge_note(id, given.at, Arrival { seen_from: given.counts_at(), has_sight: false, most });
         }

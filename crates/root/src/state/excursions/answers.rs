@@ -39,7 +39,8 @@ pub(super) struct Arrival {
 impl Excursion {
     /// Whether a note has come since it last paged afresh.
     pub fn is_acknowledged(&self) -> bool {
-        self.alerts.answer.is_some_and(|it| it.after >= self.alerts.freed_at)
+        let answer = self.alerts.answer.or_else(|| self.answer_by_dates(self.alerts.freed_at, |_| false, Time::MAX));
+        answer.is_some_and(|it| it.after >= self.alerts.freed_at)
     }
 }
 
@@ -63,23 +64,5 @@ impl State {
         self.excursions.recounting(id, |it| {
             (it.alerts.freed_at, it.alerts.answer) = (freed_at, answer.max(it.alerts.answer));
         });
-    }
-
-    /// A stored answer of an earlier release has its note's time, and has yet to be judged against maintenance.
-    pub(in crate::state) fn judge_earlier_answers(&mut self) {
-        let (pages, now) = (self.pages(), self.ticked_at.unwrap_or(0));
-        let judged = Vec::from_iter(pages.record.notices().filter_map(|(id, _)| {
-            let it = pages.record.get(id)?;
-            let (Answer { after, weight }, (freed_at, _)) = (it.alerts.answer?, pages.holds(id, now..now + 1)?);
-            let is_free = |at: Time| Some(at) >= freed_at && pages.holds(id, at..at + 1).is_some_and(|it| !it.1);
-            let was_free =
-                it.notes().map(|note| note.at).chain(after.filter(|_| weight == Weight::Repeated)).any(is_free);
-            let weight = if was_free { weight } else { Weight::Noted };
-            Some((id, freed_at, (after >= freed_at).then_some(Answer { after: freed_at, weight })))
-        }));
-        drop(pages);
-        for (id, freed_at, answer) in judged {
-            self.excursions.recounting(id, |it| (it.alerts.freed_at, it.alerts.answer) = (freed_at, answer));
-        }
     }
 }

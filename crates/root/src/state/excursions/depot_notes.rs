@@ -113,8 +113,11 @@ impl State {
     }
 
     fn judge_depot_note(&mut self, id: ExcursionId, note: &DepotNote, most: Weight) {
-        if self.excursions.get(id).is_some_and(|it| !it.is_worse_than_seen(note)) {
-            let (at, seen_from) = (note.acknowledgement.at, note.acknowledgement.at - note.sight.age);
+        let (at, seen_from) = (note.acknowledgement.at, note.acknowledgement.at - note.sight.age);
+        let counts = self.excursions.get(id).is_some_and(|it| !it.is_worse_than_seen(note));
+        if self.is_as_release_0_5() {
+            self.date_note(id, at, counts.then_some(seen_from), false);
+        } else if counts {
             self.judge_note(id, at, Arrival { seen_from, has_sight: true, most });
         }
     }

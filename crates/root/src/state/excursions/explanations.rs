@@ -119,7 +119,8 @@ impl State {
             None => Vec::from_iter(record.expiring.iter().copied()),
         };
         for (until, id) in due {
-            if until < self.cursor(id.depot).time + self.overdue(id.depot) && until < self.lasted_to(id) {
+            let may_be_due = self.is_as_release_0_5() || until < self.cursor(id.depot).time + self.overdue(id.depot);
+            if may_be_due && until < self.lasted_to(id) {
                 self.excursions.expiring.remove(&(until, id));
                 self.review_explanation(id);
             }
@@ -134,7 +135,12 @@ impl State {
     /// By its readings' clock. A log may have leapt ahead since the newest of those.
     fn lasted_to(&self, id: ExcursionId) -> Time {
         let lag = self.excursions.lags.get(&(id.depot, id.sensor, id.rule)).copied().unwrap_or(0);
-        let now = self.cursor(id.depot).time + self.overdue(id.depot) - lag.max(self.lead_of_log(id.depot));
+        let cursor = self.cursor(id.depot);
+        let now = match self.ticked_at.filter(|_| self.is_as_release_0_5()) {
+            // Those releases went by the roots' clock, and their pages are labelled with the times that this gave.
+            Some(now) => cursor.time.min(crate::state::dating::present(cursor, now)).max(now - STALE_AFTER),
+            None => cursor.time + self.overdue(id.depot) - lag.max(self.lead_of_log(id.depot)),
+        };
         let sensors = &self.catalog.depots[id.depot as usize].sensors;
         let relabels =
             sensors[usize::from(id.sensor)].retired.map(|_| self.catalog.relabels_at(id.depot)).unwrap_or_default();

@@ -72,6 +72,7 @@ impl Excursion {
 
     /// Call when it is no longer explained, excused or over.
     pub(super) fn begin_page(&mut self, now: Time) {
+        let now = self.past_note_dates(now);
         let after = self.alerts.renewed_at.max(self.alerts.freed_at).map_or(now, |at| now.max(at + 1));
         let (renewed_at, worsened_at) = (Some(after), self.alerts.worsened_at.min(self.alerts.renewed_at));
         self.alerts = AlertHistory { renewed_at, worsened_at, is_excused: false, answer: None, ..self.alerts };
@@ -101,6 +102,7 @@ impl Excursion {
             return self.end.is_none().then_some(OwedPage { is_held: true, ..OwedPage::default() });
         };
         let noticed_at = freed_at.max(renewed_at.filter(|_| has_alerted));
+        let answer = answer.or_else(|| self.answer_by_dates(freed_at, |at| self.is_held_within(held, at..at + 1), now));
         let enough = if notice.has_paged(noticed_at) { Weight::Repeated } else { Weight::Taken };
         let is_taken = answer.is_some_and(|it| it.after >= freed_at && it.weight >= enough);
         let is_paid = self.is_withdrawn() || notice.has_paged(noticed_at) || is_taken && self.end > Some(stretch.end);
@@ -145,13 +147,13 @@ impl Pages {
 
     /// Whether, with this notice, its page is taken only because that has been sent and a note was then repeated.
     pub(super) fn is_taken_by_repeat(&self, id: ExcursionId, notice: &Notice, now: Time) -> bool {
-        self.record.get(id).filter(|it| it.alerts.answer.is_some_and(|it| it.weight == Weight::Repeated)).is_some_and(
-            |it| {
-                let held = self.held((id, it), &mut HashMap::new(), now);
-                let is_taken = |notice| it.page(id, notice, &held, now).is_some_and(|page| page.is_taken);
-                is_taken(notice) && !is_taken(&Notice::default())
-            },
-        )
+        let may_be_repeated =
+            |it: &&Excursion| it.alerts.answer.map_or(it.note_dates.is_some(), |it| it.weight == Weight::Repeated);
+        self.record.get(id).filter(may_be_repeated).is_some_and(|it| {
+            let held = self.held((id, it), &mut HashMap::new(), now);
+            let is_taken = |notice| it.page(id, notice, &held, now).is_some_and(|page| page.is_taken);
+            is_taken(notice) && !is_taken(&Notice::default())
+        })
     }
 
     /// The end of the maintenance that an excursion's page follows at the last of these times, and whether it was held at any of them.
@@ -168,7 +170,8 @@ impl Pages {
         relabels: &mut HashMap<DepotId, Relabels>,
         since: Time,
     ) -> RangeSet<Time> {
-        let (from, mut sensor, mut held) = (it.start(id).min(it.listed_at).min(since), None, RangeSet::new());
+        let (from, mut sensor, mut held) =
+            (it.start(id).min(it.listed_at).min(since).min(it.earliest_note_date()), None, RangeSet::new());
         for window in self.record.maintenance().iter().filter(|window| from < window.to) {
             held.extend(sensor.get_or_insert_with(|| self.whereabouts(id, relabels, from)).held_by(window));
         }
@@ -200,7 +203,7 @@ impl State {
 
     /// Has the list ask for a new note wherever the end of a maintenance has brought a new page.
     pub(in crate::state) fn review_notes(&mut self, now: Time) {
-        self.note_freed(now, |it| it.alerts.answer.is_some());
+        self.note_freed(now, |it| it.alerts.answer.is_some() || it.note_dates.is_some());
     }
 
     /// Has some of the excursions that are owed a page keep the end of the maintenance that it follows.

@@ -2,8 +2,10 @@
 //!
 //! `crates/migrate` calls these, and its recorded logs show which changes to [`State::apply`] need them.
 
-use tiertrack_protocol::history::Block;
+mod forks;
+mod gathering;
 
+pub(super) use self::gathering::Gathering;
 use super::State;
 use super::restore::Origin;
 
@@ -24,16 +26,6 @@ impl State {
         *self = std::mem::take(self).rederived();
     }
 
-    /// Those releases took what hubs and roots had of the history, for as long as that followed their own.
-    pub(super) fn take_blocks_of_earlier_release(&mut self, blocks: Vec<Block>) {
-        for block in blocks {
-            if block.signature.as_ref().is_none_or(|it| !self.is_revoked(it.serial)) {
-                self.take_block(block);
-            }
-        }
-        self.review_restore();
-    }
-
     /// A restore that is still waiting for a hub or a depot becomes an epoch.
     fn end_earlier_restore(&mut self) {
         let is_waiting =
@@ -47,10 +39,8 @@ impl State {
         }
         self.restore.shown.clear();
         self.restore.heads.clear();
-        // Those that turned up during a wait were to be revived at its end.
-        let taken_back =
-            Vec::from_iter(self.catalog.depot_ids().into_iter().filter(|&it| is_waiting && self.is_in_arrears(it)));
-        taken_back.into_iter().for_each(|depot| self.revive_with_depot(depot));
+        self.revive_those_that_turned_up();
+        self.restore.gathering = Gathering::default();
     }
 
     /// Call once for a state of any earlier release, from a backup or a folder, when all else has been done to it.
@@ -62,6 +52,6 @@ impl State {
             *self = std::mem::take(self).rederived();
         }
         self.mark_past_sliding_alarms();
-        self.judge_earlier_answers();
+        self.judge_by_note_dates();
     }
 }
