@@ -38,7 +38,7 @@ Each deleted file was matched to its old test, and that to its successor.
 | Upgrades | Each has a test, or one of the limits. Going back is fixed by refusing the change |
 | Restores with a test of their own | Six old tests are given a vault, and keep their assertions on what stands. The version, the empty disk and the revoked token pass in an epoch. The backup's limit has its plan, 848579 |
 | Restores whose tests were deleted: pages again (three), the repeated note, the dropped maintenance, the notes of 0.4.0, the revival, the lone root's old history, the revoked old key | Agreed. With a vault, the simulator demands the lost state's digest, and tells no judge. Without one, the epoch's terms allow each, or the hub is named. No test plays these very stories, and none counts pages across a restore of real processes |
-| A hub that is newer than every history | **Brought back,** [for epochs](../../docs/known-issues/wrong/a-hub-that-is-newer-than-every-history-in-reach-is-not-awaited.md). Plan 817332 passes because it was given a vault. An epoch promises that a hub which has more is named, and `links/sessions.rs` turns this one away with a line in the log. The simulator skips such a restore |
+| A hub that is newer than every history | **Brought back,** for epochs, and [since fixed](../bugs/hub-newer-than-the-backup-is-not-awaited.md). Plan 817332 passes because it was given a vault. An epoch promises that a hub which has more is named, and `links/sessions.rs` turns this one away with a line in the log. The simulator skips such a restore |
 
 ## Judges and tests
 

@@ -75,6 +75,22 @@ impl<L: Log> Depot<L> {
         }
     }
 
+    /// The batches that would tell the line what a branch had heard `before` it began, if damage has taken the ones that did.
+    pub(super) fn heard_only_in(&self, before: &Facts) -> Vec<Batch> {
+        let (own, layout) = (&self.log.tip().facts, &self.numbering.layout);
+        let is_of_these_roots = [own.roots, layout.branch()].contains(&before.roots)
+            && before.last_heard().is_some_and(|it| layout.accounts_for(it.lineage));
+        let Some(last) = own.last_heard().filter(|_| is_of_these_roots) else { return Vec::new() };
+        let batch = |&(logged_at, heard): &(Time, Heard)| {
+            let roots = Record::NewRoots { id: before.roots, shared: layout.shared_with(own.roots) };
+            let periods = Vec::from_iter(before.period_changes.iter().filter(|it| it.0 == logged_at).map(|it| it.1));
+            let periods = (!periods.is_empty()).then_some(Record::Periods(periods));
+            let others = [roots].into_iter().chain(periods).chain([Record::Heard(heard)]).collect();
+            Batch { logged_at, boot: self.boot, readings: Vec::new(), others }
+        };
+        before.heard.iter().filter(|(_, it)| (it.fleet, it.version) > (last.fleet, last.version)).map(batch).collect()
+    }
+
     /// The log time at which the log heard that this sensor is retired. Later queries may leave it out of windows that begin after that.
     pub(super) fn retired_at(&self, sensor: SensorNo) -> Option<Time> {
         let retired = self.numbering.layout.sensors.get(usize::from(sensor))?.retired?;

@@ -55,11 +55,13 @@ impl<L: Log> Depot<L> {
         if may_have_made_it {
             return Ok(own.iter().find(|gap| shared < gap.to && gap.to <= time).map(|gap| gap.after.max(shared) + 1));
         }
-        let lost = self.damage(now)?.into_iter().filter(|&(from, to)| {
-            from.max(shared + 1) <= to.min(time)
-                && harmless.iter().all(|gap| (gap.after + 1, gap.to) != (from, to))
-                && end.facts.lost.iter().all(|listed| listed.1 != to)
-        });
+        // A loss that this line has listed may never have reached the roots.
+        let lost =
+            self.damage(now)?.into_iter().chain(self.log.tip().facts.lost.iter().copied()).filter(|&(from, to)| {
+                from.max(shared + 1) <= to.min(time)
+                    && harmless.iter().all(|gap| (gap.after + 1, gap.to) != (from, to))
+                    && end.facts.lost.iter().all(|listed| listed.1 != to)
+            });
         Ok(lost.map(|(from, _)| from.max(shared + 1)).min())
     }
 

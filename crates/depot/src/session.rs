@@ -447,6 +447,7 @@ impl Session {
             reset_at: self.resets.report(&tip.facts, old.reset_at, time, time < to),
             damaged_files: log.damaged_files(),
             is_restored: old.is_restored && time < to && tip.mark != log.tip().mark,
+            left_out: old.left_out_under(fleet),
             freshness: freshness(&self.numbering, &self.evaluator, fleet, self.lead),
             ..old
         };

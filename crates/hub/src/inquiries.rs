@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tiertrack_protocol::warrant::Mandate;
-use tiertrack_query::{DepotId, Feed, Fold, Key, Measure, Predicate, Span, Time};
+use tiertrack_query::{DepotId, Fold, Key, Measure, Predicate, Span, Time};
 
 use super::cohort::member::Member;
 use super::{ArchiveRequest, Hub, Recorded};
@@ -214,8 +214,7 @@ impl Hub {
 fn part_in(member: &Member, question: Question) -> Option<(Fold, Option<Span>)> {
     let (Question::Units { cell, .. }, layout) = (question, &member.config().layout) else { return None };
     let is_fed = |(_, measure): &(_, &Measure)| {
-        let has_query = |feed: &Feed| member.cursor().covered().has_query(feed.born, measure.held_for.is_some());
-        measure.feeds.iter().any(|feed| feed.cell == cell && has_query(feed))
+        measure.feeds.iter().any(|feed| feed.cell == cell && member.cursor().covered().has_feed(feed, measure))
     };
     let (id, measure) = (0..).zip(&layout.measures).find(is_fed)?;
     let has_nulls =

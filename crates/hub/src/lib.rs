@@ -320,7 +320,9 @@ impl Hub {
             Event::Closed(conn) if conn % 2 == 1 => self.uplink.closed(self.clock, conn),
             Event::Received(conn, bytes) if conn % 2 == 1 => {
                 for message in self.uplink.receive(self.clock, conn, bytes, &mut self.out) {
-                    if self.uplink.active() == Some(conn) || matches!(message, RootToHub::Signposts(_)) {
+                    if self.uplink.active() == Some(conn)
+                        || matches!(message, RootToHub::Signposts(_) | RootToHub::WantProof(_))
+                    {
                         self.put_off_places(conn, message).into_iter().for_each(|it| self.hear_root(conn, it));
                     }
                 }
@@ -397,7 +399,10 @@ impl Hub {
 
     fn hear_root(&mut self, conn: Conn, message: RootToHub) {
         match message {
-            RootToHub::Refused => {}
+            RootToHub::Refused | RootToHub::WantHead => {}
+            RootToHub::WantProof(from) => {
+                self.uplink.say_as_outsider(conn, &HubToRoot::History(self.history().proof(from)), &mut self.out)
+            }
             RootToHub::WantValues(want) => self.hear_values_wanted(want),
             RootToHub::Enrolled(replies) => self.enrolment.hear_replies(replies),
             RootToHub::FactsTaken => self.enrolment.facts_taken(),

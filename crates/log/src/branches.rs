@@ -2,10 +2,11 @@
 //! offered. That time is its last, by which it is trimmed.
 
 use std::io;
+use std::sync::Arc;
 
-use tiertrack_query::{Batch, Time};
+use tiertrack_query::{Batch, Facts, Time};
 
-use crate::segment::Segment;
+use crate::segment::{Head, Segment};
 use crate::switch::Switch;
 use crate::{Disk, folder, recovery};
 
@@ -46,6 +47,12 @@ pub fn leave(disk: &dyn Disk, file: &str) -> io::Result<()> {
 /// Damage costs the rest of it, and raises the alarm. It was checked when it was left, so that is rare.
 pub fn read(disk: &dyn Disk, id: u64) -> io::Result<Vec<Batch>> {
     read_file(disk, name(id))
+}
+
+/// It has none if its head is damaged, which reading it shows.
+pub fn facts_before(disk: &dyn Disk, id: u64) -> io::Result<Arc<Facts>> {
+    let file = recovery::repaired(folder::read_or_empty(disk, &name(id))?);
+    Ok(Head::decode(&name(id), &file).map(|(head, _)| head.checkpoint.tip.facts).unwrap_or_default())
 }
 
 pub fn offered_times(disk: &dyn Disk, after: Time) -> io::Result<Vec<Time>> {

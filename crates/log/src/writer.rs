@@ -9,8 +9,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tiertrack_query::{
-    Base, BatchVisitor, Cut, Filling, Gap, Log, Logged, Mark, OwnTimeIndex, Reading, Rebased, RecordVisitor, SensorNo,
-    Sought, Time, Tip, gone,
+    Base, BatchVisitor, Cut, Facts, Filling, Gap, Log, Logged, Mark, OwnTimeIndex, Reading, Rebased, RecordVisitor,
+    SensorNo, Sought, Time, Tip, gone,
 };
 
 use crate::active::Active;
@@ -371,6 +371,10 @@ impl Log for DiskLog {
 
     fn branch(&self, id: u64) -> io::Result<Vec<Batch>> {
         branches::read(&*self.files()?.disk, id)
+    }
+
+    fn facts_before(&self, branch: u64) -> io::Result<Arc<Facts>> {
+        branches::facts_before(&*self.files()?.disk, branch)
     }
 
     fn defer_syncs(&mut self) {

@@ -1,11 +1,14 @@
 //! Hubs and the archive keep records, the history's entries and logs' facts as they were written, and nothing converts those. A hub also
-//! reads the cursor at the head of a depot's totals. So the live types must still read their bytes.
+//! reads the first fields of the cursor at the head of a depot's totals. So the live types must still read their bytes.
 
 use std::collections::BTreeSet;
 
 use crate::Release;
 use crate::shape::{Shape, Shapes};
 use crate::tests::live_shapes;
+
+/// So many of a cursor's fields.
+const READ_BY_HUBS: usize = 4;
 
 struct Comparison {
     live: &'static Shapes,
@@ -41,8 +44,13 @@ impl Comparison {
 fn what_is_never_converted_has_gained_only_variants_at_the_end() {
     let mut comparison =
         Comparison { live: Box::leak(Shapes::parse(live_shapes().leak()).into()), seen: BTreeSet::new() };
-    for name in ["Records", "HistoryEntry", "Facts", "Cursor"] {
+    for name in ["Records", "HistoryEntry", "Facts"] {
         comparison.assert_reads(&Shape::Named(name), &Shape::Named(name), name);
     }
+    let [old, live] = [Release::V0_5.shapes(), comparison.live].map(|shapes| match &shapes.0["Cursor"] {
+        Shape::Record(fields) => Shape::Record(fields[..READ_BY_HUBS].into()),
+        other => panic!("a cursor is {other}"),
+    });
+    comparison.assert_reads(&old, &live, "Cursor");
     assert!(comparison.seen.contains(&("Catalog", "Catalog")));
 }

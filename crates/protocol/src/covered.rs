@@ -1,7 +1,7 @@
 //! How much of a depot's log, and of the catalog, a cursor covers.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Filled, Time, Version};
+use tiertrack_query::{Feed, Filled, Measure, Rule, Time, Version};
 
 use crate::Cursor;
 
@@ -13,6 +13,16 @@ pub struct Covered {
     pub looking_back: Option<Version>,
     #[serde(default)]
     pub filled: Filled,
+    /// [`LeftOut::from`].
+    pub left_out: Option<Version>,
+}
+
+/// A query over `latest` has no place for sensors that were retired before it, and an epoch can take a cursor back to when those worked. So
+/// the depot is no part of such queries `from` one version, `until` it is covered under the fleet of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LeftOut {
+    pub from: Version,
+    pub until: Version,
 }
 
 /// How far a depot has got with new queries' past.
@@ -31,14 +41,29 @@ impl Filling {
 
 impl Covered {
     /// Whether the depot is a part of a query that was `born` in some version.
-    pub fn has_query(self, born: Version, has_for: bool) -> bool {
-        born <= self.looking_back.filter(|_| has_for).unwrap_or(self.version)
+    pub fn has_query(self, born: Version, rule: Rule, has_for: bool) -> bool {
+        born <= self.looking_back.filter(|_| has_for).unwrap_or(self.version) && !self.is_left_out_of(born, rule)
+    }
+
+    pub fn is_left_out_of(self, born: Version, rule: Rule) -> bool {
+        rule.every.is_none() && self.left_out.is_some_and(|from| from <= born)
+    }
+
+    /// Whether the depot has its part in a cell that one of its measures feeds.
+    pub fn has_feed(self, feed: &Feed, measure: &Measure) -> bool {
+        self.has_query(feed.born, measure.rule, measure.held_for.is_some())
     }
 }
 
 impl Cursor {
     pub fn covered(self) -> Covered {
-        Covered { time: self.time, version: self.version, looking_back: self.looking_back, filled: self.filling.filled }
+        let Cursor { time, version, looking_back, filling, left_out, .. } = self;
+        Covered { time, version, looking_back, filled: filling.filled, left_out: left_out.map(|it| it.from) }
+    }
+
+    /// What a later cursor with this `fleet` has.
+    pub fn left_out_under(self, fleet: Version) -> Option<LeftOut> {
+        self.left_out.filter(|it| fleet < it.until)
     }
 
     /// Whether it has yet to look back for something, or to fill it in.

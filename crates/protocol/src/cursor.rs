@@ -10,10 +10,10 @@ use compact_str::{CompactString, ToCompactString};
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Departure, Mark, RuleTerms, SensorNo, Time, Version};
 
-use crate::Archival;
 use crate::rejections::Reasons;
 use crate::time::Duration;
 use crate::timing::{FRESHNESS_STEP, LEAST_FRESHNESS, SENSOR_QUIET};
+use crate::{Archival, LeftOut};
 
 /// Times from peers are refused beyond this (the year 10889), so that arithmetic on them cannot overflow.
 pub const END_OF_TIME: Time = 1 << 48;
@@ -74,6 +74,8 @@ pub struct Cursor {
     /// The roots have been restored, so more of its log may have counted. Only the root sets it, and it lasts until the depot has caught up.
     #[serde(default)]
     pub is_restored: bool,
+    /// Only the root sets it, and only as an epoch begins.
+    pub left_out: Option<LeftOut>,
 }
 
 impl Default for Cursor {
@@ -106,6 +108,7 @@ impl Cursor {
         pending: 0,
         released: 0,
         is_restored: false,
+        left_out: None,
     };
 
     pub fn mark(self) -> Mark {
@@ -170,6 +173,7 @@ impl Cursor {
             // Only a liar gets a count near the top. It then wraps, so that the true depot can carry on.
             && (self.readings >= earlier.readings || earlier.readings > u64::MAX / 2)
             && self.broke_at == earlier.broke_at
+            && self.left_out == earlier.left_out_under(self.fleet)
             && self.has_faults_in_its_past()
             && self.archival.to >= earlier.archival.to
             && self.archival.fits(self.time)

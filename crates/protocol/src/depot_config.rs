@@ -116,8 +116,7 @@ pub fn by_cell<'a>(
 ) -> impl Iterator<Item = (Key<Cell>, tiertrack_query::Rule, Span)> + 'a {
     spans.into_iter().flat_map(move |(key, span)| {
         layout.measures.get(key.id as usize).into_iter().flat_map(move |measure| {
-            let feeds =
-                measure.feeds.iter().filter(move |feed| covered.has_query(feed.born, measure.held_for.is_some()));
+            let feeds = measure.feeds.iter().filter(move |feed| covered.has_feed(feed, measure));
             feeds.map(move |feed| (Key { id: feed.cell, window: key.window }, measure.rule, span))
         })
     })

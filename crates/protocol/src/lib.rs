@@ -52,7 +52,7 @@ pub mod wire;
 
 pub use archival::Archival;
 pub use clock::YEAR_2000;
-pub use covered::{Covered, Filling};
+pub use covered::{Covered, Filling, LeftOut};
 pub use cursor::{CoveredRelease, Cursor, END_OF_TIME, FreshnessLimit, LogId, LostRange, Silence, Silent};
 pub use depot_config::{DepotConfig, Digest, Role, Token, TokenHash};
 pub use intervals::{Changes, Intervals};

@@ -374,7 +374,7 @@ pub enum HubToRoot {
     Held(Vec<(DepotId, u16)>),
     /// Comes just before [`HubToRoot::Resumed`], unless the hub has the very history that the sync named.
     HasHistory(Head),
-    /// Answers [`RootToHub::WantHistory`].
+    /// Answers [`RootToHub::WantHistory`] and [`RootToHub::WantProof`].
     History(Vec<Block>),
     /// The budget's clock has fallen behind since a heartbeat gave this reading of it, so long ago.
     Elapsed(Mono, Duration),
@@ -617,6 +617,10 @@ pub enum RootToHub {
     Relayed(Box<Delivery>),
     /// There is none for a name that the root has never known.
     Warrants(Vec<(DepotId, Option<Arc<Warrant>>)>),
+    /// Comes before [`RootToHub::Refused`], if the hub is not in the fleet. Answered with [`HubToRoot::HasHistory`].
+    WantHead,
+    /// Follows that, if the roots lack that history. Answered with its [`crate::history::History::proof`] after so many blocks.
+    WantProof(usize),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

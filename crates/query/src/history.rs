@@ -287,6 +287,9 @@ pub trait Log {
     /// As much of a branch as can be read, without seals.
     fn branch(&self, id: u64) -> io::Result<Vec<Batch>>;
 
+    /// Those of the line that a branch was on, where the branch begins. Damage may have taken the records that gave them.
+    fn facts_before(&self, branch: u64) -> io::Result<Arc<Facts>>;
+
     /// Until the next [`Log::mark_offered`], a crash may take back the last appends. So none of them may be acknowledged or reported.
     fn defer_syncs(&mut self) {}
 

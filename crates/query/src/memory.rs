@@ -12,8 +12,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 pub use self::own_time_index::OwnTimeIndex;
 use crate::{
-    Base, Batch, BatchVisitor, Cut, Filling, Gap, KeptBatch, Log, Logged, Mark, Rebased, RecordVisitor, SensorNo,
-    Sought, Time, Tip, gone,
+    Base, Batch, BatchVisitor, Cut, Facts, Filling, Gap, KeptBatch, Log, Logged, Mark, Rebased, RecordVisitor,
+    SensorNo, Sought, Time, Tip, gone,
 };
 
 /// Few, so that a crash can come between the branches of one rebase.
@@ -25,14 +25,20 @@ pub struct MemoryLog {
     /// The line. The first starts from the empty log, though it may have no batches.
     runs: Vec<Run>,
     by_own_time: OwnTimeIndex,
-    /// Each with whether it has been offered.
-    branches: BTreeMap<u64, (Vec<Batch>, bool)>,
+    branches: BTreeMap<u64, Branch>,
     cuts: Vec<Cut>,
     damaged_files: u16,
     totals: Option<Vec<u8>>,
     note: Option<Vec<u8>>,
     /// How many records replays have shown, in this log and its clones.
     replayed: Arc<AtomicU64>,
+}
+
+#[derive(Clone, Debug)]
+struct Branch {
+    facts_before: Arc<Facts>,
+    batches: Vec<Batch>,
+    is_offered: bool,
 }
 
 /// Consecutive batches: all that the line has from `start` up to the log time `to`.
@@ -82,6 +88,17 @@ impl Run {
         tip
     }
 
+    fn branches_after(&self, time: Time) -> Vec<Branch> {
+        let mut tip = self.end.clone();
+        let mut branches = Vec::from_iter(self.after(time).chunks(BATCHES_IN_A_BRANCH).rev().map(|entries| {
+            entries.iter().rev().for_each(|it| it.kept.undo(&mut tip));
+            let batches = entries.iter().map(|it| it.kept.as_written()).collect();
+            Branch { facts_before: tip.facts.clone(), batches, is_offered: false }
+        }));
+        branches.reverse();
+        branches
+    }
+
     /// Ends at `time`, and returns the rest.
     fn split_off(&mut self, time: Time) -> Run {
         let (tip, kept) = (self.tip_at(time), self.batches.len() - self.after(time).len());
@@ -126,7 +143,7 @@ impl MemoryLog {
         }
         let (earlier, gap) = (self.gaps().pop(), self.damage(after, to)?);
         let is_open = self.between(gap.to, Time::MAX).next().is_none();
-        let offered = self.branches.values().filter(|it| it.1 && is_open).filter_map(|it| it.0.last());
+        let offered = self.branches.values().filter(|it| it.is_offered && is_open).filter_map(|it| it.batches.last());
         let to = offered.map(|last| last.logged_at).fold(gap.to, Time::max);
         // If only seals lay between it and an earlier gap, the two are now one.
         let after = earlier.filter(|it| !self.gaps().contains(it)).map_or(after, |it| it.after);
@@ -253,10 +270,10 @@ impl Log for MemoryLog {
 
     fn rebase(&mut self, shared: Time, base: Option<&Base>, batches: &[Batch]) -> io::Result<()> {
         let Rebased { kept, start, leaves_gap, .. } = Rebased::plan(self, shared, base, batches)?;
-        self.branches.values_mut().for_each(|(_, is_offered)| *is_offered &= !leaves_gap);
-        let left = Vec::from_iter(self.between(kept.time, Time::MAX).map(KeptBatch::as_written));
+        self.branches.values_mut().for_each(|it| it.is_offered &= !leaves_gap);
+        let left = Vec::from_iter(self.runs.iter().flat_map(|run| run.branches_after(kept.time)));
         let ids = self.branches.last_key_value().map_or(0, |(id, _)| id + 1)..;
-        self.branches.extend(ids.zip(left.chunks(BATCHES_IN_A_BRANCH).map(|batches| (batches.to_vec(), false))));
+        self.branches.extend(ids.zip(left));
         self.split_off(kept.time);
         self.by_own_time.remove(kept.time, Time::MAX);
         self.runs.push(Run::new(start, batches));
@@ -277,20 +294,24 @@ impl Log for MemoryLog {
     }
 
     fn branches(&self) -> Vec<u64> {
-        self.branches.iter().filter(|(_, (_, is_offered))| !is_offered).map(|(&id, _)| id).collect()
+        self.branches.iter().filter(|(_, it)| !it.is_offered).map(|(&id, _)| id).collect()
     }
 
     fn branch(&self, id: u64) -> io::Result<Vec<Batch>> {
-        Ok(self.branches.get(&id).map(|(batches, _)| batches.clone()).unwrap_or_default())
+        Ok(self.branches.get(&id).map(|it| it.batches.clone()).unwrap_or_default())
+    }
+
+    fn facts_before(&self, branch: u64) -> io::Result<Arc<Facts>> {
+        Ok(self.branches.get(&branch).map(|it| it.facts_before.clone()).unwrap_or_default())
     }
 
     fn mark_offered(&mut self, id: u64) -> io::Result<()> {
-        self.branches.entry(id).and_modify(|(_, is_offered)| *is_offered = true);
+        self.branches.entry(id).and_modify(|it| it.is_offered = true);
         Ok(())
     }
 
     fn offered_times(&self, after: Time) -> io::Result<Vec<Time>> {
-        let batches = self.branches.values().filter(|(_, is_offered)| *is_offered).flat_map(|(batches, _)| batches);
+        let batches = self.branches.values().filter(|it| it.is_offered).flat_map(|it| &it.batches);
         Ok(batches.map(|batch| batch.logged_at).filter(|&time| time > after).collect())
     }
 
@@ -305,7 +326,7 @@ impl Log for MemoryLog {
 
     fn trim(&mut self, time: Time) -> io::Result<()> {
         self.remove(-1, time - 1);
-        self.branches.retain(|_, (batches, is_offered)| !*is_offered || batches.iter().any(|it| it.logged_at >= time));
+        self.branches.retain(|_, branch| !branch.is_offered || branch.batches.iter().any(|it| it.logged_at >= time));
         Ok(())
     }
 

@@ -62,13 +62,12 @@ impl Catalog {
         known < fleet && entry.sensors.iter().any(|it| it.is_retired_by(fleet) && !it.is_retired_by(known))
     }
 
-    /// The first version whose queries leave out a sensor that a depot had under this fleet. Only a restore takes a cursor back to such a fleet.
-    pub fn left_out_from(&self, depot: DepotId, fleet: Version) -> Option<Version> {
-        let entry = &self.depots[depot as usize];
-        let mut later = entry.retirements.0.iter().filter(|heard| heard.fleet > fleet && heard.newest.is_some());
-        let ends_one =
-            |heard: &&Heard| entry.sensors.iter().any(|it| it.is_working_in(fleet) && it.is_retired_by(heard.fleet));
-        later.find(ends_one).map(|heard| heard.from)
+    /// The first version whose queries may leave out a sensor that a depot has under this fleet or a later one, and the first fleet under which
+    /// none does. Only an epoch takes a cursor back to such a fleet.
+    pub fn left_out_under(&self, depot: DepotId, fleet: Version) -> Option<(Version, Version)> {
+        let heard = self.depots[depot as usize].retirements.0.iter();
+        let later = heard.filter(|heard| heard.fleet > fleet && heard.newest.is_some());
+        later.map(|heard| (heard.from, heard.fleet)).reduce(|first, last| (first.0, last.1))
     }
 
     /// The sensors that a query or a rule leaves out because their depot had been retired, though it may have logged for them since it

@@ -132,6 +132,8 @@ pub enum LinkEvent {
         #[serde(default)]
         only: tiertrack_protocol::Selector,
     },
+    /// It is of no hub of the fleet, and no link.
+    Outsider(Box<crate::state::restore::Proof>),
 }
 
 impl Command {

@@ -186,6 +186,10 @@ impl Log for Disk {
         self.read()?.branch(id)
     }
 
+    fn facts_before(&self, branch: u64) -> io::Result<std::sync::Arc<tiertrack_query::Facts>> {
+        self.read()?.facts_before(branch)
+    }
+
     fn offered_times(&self, after: Time) -> io::Result<Vec<Time>> {
         self.read()?.offered_times(after)
     }

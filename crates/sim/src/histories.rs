@@ -6,12 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
+use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::{Entry, Head, History, head_of};
 use tiertrack_protocol::{Cursor, LogId};
 use tiertrack_query::{Catalog, DepotId, Time, Version};
 use tiertrack_root::State;
 
 use super::clock::EPOCH;
+use super::net::Host;
+use super::roster::Node;
 use super::world::World;
 
 /// The coverage that was last answered, when, and of which log.
@@ -125,6 +128,20 @@ fn versions(history: &History) -> BTreeMap<Version, (Head, Vec<u8>)> {
 }
 
 impl World {
+    /// "A hub that has more raises `catalog`," whether or not it is in the roots' fleet. For a network at rest.
+    pub fn check_hubs_with_more_are_named(&self) -> Result<()> {
+        let state = &self.control.state;
+        for (&hub, history) in &self.histories.at_hubs {
+            let name = Node::Hub(hub).to_string();
+            let has_more = self.net.host(Node::Hub(hub)) == Host::Up && !state.history().has(history.head());
+            let is_given_up =
+                |it: &AuditEntry| it.what.starts_with("gave up on any changes") && it.what.contains(&name);
+            let is_named = || state.awaited_hubs().any(|it| it == (&name, true)) || state.audit().any(is_given_up);
+            ensure!(!has_more || is_named(), "a hub that has more of the history is not named: {name}");
+        }
+        Ok(())
+    }
+
     /// Call after each command.
     pub fn check_histories(&mut self) -> Result<()> {
         let kept = self.histories.last_kept();

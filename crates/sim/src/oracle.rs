@@ -50,8 +50,6 @@ pub struct Oracle {
     /// The last fleet that any roots have committed, and the one that these have. Restored roots have an earlier one for a while.
     pub roster: Roster,
     at_roots: Roster,
-    /// How many hubs and depots the first fleet had.
-    founding_size: usize,
     /// The edits that these roots have made, and those that they have yet to make again.
     made: Vec<Made>,
     undone: VecDeque<Made>,
@@ -102,7 +100,6 @@ impl Oracle {
             rows_superseded: 0,
             gaps: Gaps::new(),
             at_roots: roster.clone(),
-            founding_size: roster.hubs.len() + roster.depots.len(),
             made: Vec::new(),
             undone: VecDeque::new(),
             roster,
@@ -153,8 +150,9 @@ impl Oracle {
             truth.events.dates.note(cursor, made_at, answers.time);
             truth.is_let_go |= released >> depot & 1 == 1;
             let retired_in = self.at_roots.depots[depot].sensors.iter().filter_map(|it| it.retired_in);
-            truth.left_latest_in =
-                retired_in.filter(|_| released >> depot & 1 == 1).fold(truth.left_latest_in, Ord::max);
+            let is_news =
+                |&it: &Version| released >> depot & 1 == 1 && truth.left_latest.last().map(|it| it.1) < Some(it);
+            truth.left_latest.extend(retired_in.max().filter(is_news).map(|it| (answers.version, it)));
             truth.receipts.check(source, &self.ledger)?;
             if released >> depot & 1 == 1 {
                 ensure!(is_retired, "a working depot is listed as retired: {source:?}");
@@ -178,6 +176,7 @@ impl Oracle {
 
         let scene = Scene {
             time: answers.time,
+            version: answers.version,
             is_complete: all,
             roster: &self.at_roots,
             truths: &self.truths[..listed.len()],
@@ -223,7 +222,11 @@ impl Oracle {
     pub fn check_excursions(&mut self, now: Instant, state: &State, is_at_rest: bool) -> Result<()> {
         let Oracle { at_roots: roster, truths, released, .. } = self;
         let truths = &truths[..roster.depots.len()];
-        self.excursions.check(state, &excursions::Scene { now, roster, truths, released: *released, is_at_rest })?;
+        // One that has turned up is listed as retired while it hands over, but its runs go on as far as its log does.
+        let hands_over =
+            |&depot: &usize| *released >> depot & 1 == 1 && state.is_in_arrears(depot as DepotId) && !is_at_rest;
+        let released = (0..truths.len()).filter(hands_over).fold(*released, |bits, depot| bits & !(1 << depot));
+        self.excursions.check(state, &excursions::Scene { now, roster, truths, released, is_at_rest })?;
         self.gaps.extend(&self.excursions.gaps);
         Ok(())
     }

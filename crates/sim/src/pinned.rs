@@ -37,6 +37,7 @@ const SEEDS: &[(&str, Drawn, &[u64])] = &[
     ("a fast boot moved a rule", Drawn::EveryWorld, &[77_100_068]),
     ("a reading was left out of the archive", Drawn::EveryWorld, &[102_007_809]),
     ("an image archived its later readings with the log that it shares", Drawn::EveryWorld, &[7_001_510]),
+    ("restored roots took no changes", Drawn::EveryWorld, &[825_956, 831_105]),
     ("a copy was welcomed", Drawn::EveryWorld, &[101_006_714]),
     ("a depot was reset with no lost disk", Drawn::EveryWorld, &[101_023_134]),
     ("a depot was stale for a cause that was never traced", Drawn::EveryWorld, &[101_005_422]),

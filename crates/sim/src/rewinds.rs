@@ -486,6 +486,7 @@ impl Rewinds {
     /// Checks what can be known only once every depot has the roots' fleet.
     pub fn check_the_end(&mut self) -> Result<()> {
         self.heal()?;
+        self.world.check_hubs_with_more_are_named()?;
         let answers = self.answers()?;
         let late = answers.sources.iter().find(|it| it.stale || it.silent.keys().any(|name| NAMES.contains(&&**name)));
         ensure!(late.is_none(), "a depot or sensor with a path is stale: {late:?}");

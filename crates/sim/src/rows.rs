@@ -22,6 +22,7 @@ use super::truth::{DepotTruth, Fact};
 /// One snapshot, and what is known to be true behind it. Slices are by depot.
 pub struct Scene<'a> {
     pub time: Time,
+    pub version: u64,
     /// Whether it was asked for all windows.
     pub is_complete: bool,
     pub roster: &'a Roster,
@@ -40,6 +41,10 @@ pub struct Scene<'a> {
 }
 
 impl Scene<'_> {
+    fn released_now(&self) -> Released {
+        Released { depots: self.released, as_of: self.version }
+    }
+
     fn demands_current(&self, group: &Group) -> bool {
         self.must_be_current && group.members.iter().all(|it| self.held_up >> it.0 & 1 == 0)
     }
@@ -72,8 +77,14 @@ struct Seen {
     /// In the order of its group's members.
     coverage: Vec<(usize, Time)>,
     settled: bool,
-    /// [`Scene::released`] when it was last not held.
-    released: u64,
+    released: Released,
+}
+
+/// [`Scene::released`] and [`Scene::version`] when a row was last not held. A depot that has left `latest` since is still in it.
+#[derive(Clone, Copy, Default)]
+struct Released {
+    depots: u64,
+    as_of: u64,
 }
 
 #[derive(Clone)]
@@ -403,7 +414,7 @@ impl Watch {
         group: usize,
         window: Option<Time>,
         coverage: &[(usize, Time)],
-        released: u64,
+        released: Released,
         scene: &Scene,
     ) -> Option<f64> {
         let covered = self.groups[group]
@@ -411,8 +422,9 @@ impl Watch {
             .iter()
             .map(|(depot, sensors)| (*depot, sensors, coverage.iter().find(|it| it.0 == *depot).map_or(-1, |it| it.1)));
         let Some(start) = window else {
-            let working = covered.filter(|(depot, ..)| released >> depot & 1 == 0);
-            let terms = working.flat_map(|(depot, sensors, time)| self.over_latest(depot, sensors, time, scene));
+            let working = covered.filter(|(depot, ..)| released.depots >> depot & 1 == 0);
+            let terms = working
+                .flat_map(|(depot, sensors, time)| self.over_latest(depot, sensors, (time, released.as_of), scene));
             let terms: Vec<i64> = terms.collect();
             let tally = terms.iter().copied().map(Tally::of).fold(Tally::EMPTY, Tally::and);
             return self.question.result(tally, terms.into_iter());
@@ -423,13 +435,14 @@ impl Watch {
         self.question.result(tally, parts.flat_map(|(total, time)| total.terms_at(time)))
     }
 
-    fn over_latest(&self, depot: usize, sensors: &[usize], time: Time, scene: &Scene) -> Vec<i64> {
+    fn over_latest(&self, depot: usize, sensors: &[usize], (time, as_of): (Time, u64), scene: &Scene) -> Vec<i64> {
         let truth = &scene.truths[depot];
+        let left_in = truth.left_latest.iter().rfind(|it| it.0 <= as_of).map_or(0, |it| it.1);
         let value = |&sensor: &usize| {
             if scene
                 .retirements
                 .get(&(depot, sensor))
-                .is_some_and(|&(version, _)| version <= truth.version_at(time).max(truth.left_latest_in))
+                .is_some_and(|&(version, _)| version <= truth.version_at(time).max(left_in))
             {
                 return None;
             }

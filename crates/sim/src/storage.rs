@@ -4,9 +4,11 @@
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use foldhash::HashSet;
+use tiertrack_protocol::timing::TICK;
 use tiertrack_query::{Gap, Log, Mark, Millis, Time};
 
 use super::action::Action;
+use super::clock::Instant;
 use super::control::Vault;
 use super::disk::Disk;
 use super::net::Host;
@@ -21,9 +23,9 @@ use super::world::World;
 /// Long enough for every depot to have logged, saved its totals and trimmed once.
 const CALM_START: Millis = 70_000;
 
-/// The roots' state at some moment, what was true of it, and how far the archive had been checked.
+/// The roots' state, what was true of it, how far the archive had been checked, and when that was.
 #[derive(Clone)]
-pub struct RootBackup(pub Vec<u8>, pub Oracle, pub Vec<usize>);
+pub struct RootBackup(pub Vec<u8>, pub Oracle, pub Vec<usize>, pub Instant);
 
 impl Plan {
     /// One seed in four has another world, which is its first, or the one with corrections, with these faults added.
@@ -145,7 +147,12 @@ impl World {
     }
 
     pub fn back_up_roots(&mut self) {
-        self.root_backups.push(RootBackup(self.control.state.snapshot(), self.oracle.clone(), self.store.checked()));
+        self.root_backups.push(RootBackup(
+            self.control.state.snapshot(),
+            self.oracle.clone(),
+            self.store.checked(),
+            self.now,
+        ));
     }
 
     pub fn swap_root_backups(&mut self) {
@@ -159,11 +166,7 @@ impl World {
         if self.has_a_whole_vault() {
             return self.lose_roots(self.root_backups.last().map(|it| it.0.clone()).as_deref());
         }
-        // The simulation has no place for a machine whose joining was lost.
-        if self.oracle.has_grown_since(self.histories.last_kept()) {
-            return Ok(());
-        }
-        let RootBackup(snapshot, oracle, checked) =
+        let RootBackup(snapshot, oracle, checked, taken_at) =
             self.root_backups.last().cloned().context("a fault had no effect: no backup")?;
         // The oracle follows one history of changes.
         if !self.oracle.has_the_changes_of(&oracle) {
@@ -171,8 +174,9 @@ impl World {
         }
         let (roots, version) = ((0..self.plan.roots).map(Node::Root), self.control.state.version());
         let has_later_commands = tiertrack_root::State::restore(&snapshot)?.version() < version;
-        // Other faults may have kept them from ever working.
-        let were_working = self.control.leader.is_some();
+        // Other faults may have kept them from ever working, and a tick takes a while to come and to commit.
+        let were_working =
+            self.control.leader.is_some() && self.now - taken_at > TICK.as_millis() + self.plan.commit_delay;
         roots.clone().for_each(|root| self.stop(root, Host::Dead));
         self.survey_paths();
         self.control.vault.iter_mut().for_each(Vault::replace);

@@ -192,6 +192,7 @@ fn check_rest(world: &mut World) -> Result<()> {
     }
     world.check_survivors_count()?;
     world.check_damage_is_shown()?;
+    world.check_hubs_with_more_are_named()?;
     world.check_corrections_are_shown()?;
     world.check_all_archived()?;
     world.check_depots_lists()?;

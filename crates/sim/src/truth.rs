@@ -111,7 +111,8 @@ pub struct DepotTruth {
     /// The roots have let it go, and have covered nothing since.
     pub is_let_go: bool,
     /// The last version that had retired any of its sensors while it was listed as retired. Those are out of `latest` for good.
-    pub left_latest_in: Version,
+    /// Each time that has risen, after the version of the answers that showed it.
+    pub left_latest: Vec<(u64, Version)>,
     pub receipts: Receipts,
     pub confirmed_at: Option<Instant>,
     /// When its log time was `covered_to`, whether or not that report confirmed in.

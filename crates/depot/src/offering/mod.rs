@@ -195,16 +195,17 @@ impl<L: Log> Depot<L> {
             }
         }
         if let Some(next) = waiting.into_iter().min_by_key(|id| offering.starts.get(id).copied()) {
-            let batches = self.log.branch(next)?;
+            let (batches, facts) = (self.log.branch(next)?, self.log.facts_before(next)?);
             let in_doubt_to = self.log.gaps().iter().map(|gap| gap.newest).max();
             let is_crowded = self.log.tip().facts.pending.count() as usize >= MOST_PENDING / 2;
             if is_crowded && batches.iter().flat_map(Batch::counted).all(|reading| Some(reading.time) <= in_doubt_to) {
                 self.postponed_branches.insert(next);
                 return Ok(false);
             }
+            offering.branch = Some(next);
+            queue.add(self.heard_only_in(&facts));
             queue.add(batches);
             self.log.defer_syncs();
-            offering.branch = Some(next);
             return Ok(true);
         }
         offering.has_no_branches = true;

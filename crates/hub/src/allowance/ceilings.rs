@@ -60,7 +60,7 @@ impl Leaders {
 
     /// What a measure's ceiling may not pass: the second depot, in whichever of its cells that is lowest.
     fn top(&self, measure: &Measure, covered: Covered) -> Option<i128> {
-        let feeds = measure.feeds.iter().filter(|feed| covered.has_query(feed.born, measure.held_for.is_some()));
+        let feeds = measure.feeds.iter().filter(|feed| covered.has_feed(feed, measure));
         feeds.map(|feed| self.0.get(&feed.cell)?[1]).min()?
     }
 }

@@ -99,13 +99,16 @@ impl Own {
         matches!(self, Own::Some(_, _, Some(serial)) if keys.contains(&serial))
     }
 
-    /// A depot's totals begin with their format and their cursor.
+    /// A depot's totals begin with their format and their cursor, whose first fields every release has had.
     fn of(whole: &TotalsPart) -> Own {
         let saved = Base::from_bytes(&whole.bytes).and_then(|base| base.totals).unwrap_or_default();
-        let head = postcard::from_bytes::<(u8, Cursor)>(&saved).ok();
+        let head = postcard::from_bytes::<(u8, _)>(&saved).ok();
+        let terms = |(time, version, looking_back, filling)| {
+            Terms::of(Cursor { time, version, looking_back, filling, ..Cursor::START })
+        };
         Own::Some(
             whole.id,
-            head.map(|(_, cursor)| Terms::of(cursor)),
+            head.map(|(_, cursor)| terms(cursor)),
             whole.clone().into_totals().as_ref().and_then(signer_of),
         )
     }

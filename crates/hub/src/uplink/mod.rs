@@ -248,6 +248,12 @@ impl Uplink {
         link.into_iter().for_each(|link| link.say(message, out));
     }
 
+    /// Answers a root that does not have this hub in its fleet, and so gives it no credit.
+    pub fn say_as_outsider(&mut self, conn: Conn, message: &HubToRoot, out: &mut Outbox) {
+        let link = self.links.iter_mut().find(|link| link.conn == conn && self.active != Some(conn));
+        link.into_iter().for_each(|link| out.send(conn, link.encoder.encode(message)));
+    }
+
     /// Now and then, while a message has been held for longer than a root takes to answer.
     pub fn is_due_to_say_what_waits(&mut self, clock: Mono) -> bool {
         let is_holding = |link: &&mut RootLink| Some(link.conn) == self.active && !link.held.0.is_empty();
@@ -323,7 +329,7 @@ impl Uplink {
         }
     }
 
-    /// Returns the messages that are for the hub: those on the active link, which a sync may have just changed, and signposts.
+    /// Returns the messages that are for the hub: those on the active link, which a sync may have just changed, and those for a hub that is not in the fleet.
     pub fn receive(&mut self, clock: Mono, conn: Conn, bytes: &[u8], out: &mut Outbox) -> Vec<RootToHub> {
         let Some(link) = self.links.iter_mut().find(|link| link.conn == conn) else { return Vec::new() };
         link.heard_at = clock;
@@ -362,7 +368,10 @@ impl Uplink {
         match &message {
             RootToHub::Sync(sync) => link.encoder.note(sync),
             RootToHub::Heartbeat(heartbeat) => link.on_heartbeat(clock, heartbeat, out),
-            RootToHub::Signposts(_) if self.active != Some(conn) => messages.push(message.clone()),
+            RootToHub::Signposts(_) | RootToHub::WantProof(_) if self.active != Some(conn) => {
+                messages.push(message.clone())
+            }
+            RootToHub::WantHead => link.say(&HubToRoot::HasHistory(self.history), out),
             RootToHub::Refused => {
                 // It has no budget, so what it sends comes out of the margin.
                 self.dialled_at = clock + 4 * REDIAL_EVERY;

@@ -163,6 +163,25 @@ fn a_gap_takes_no_records_of_another_line() {
 }
 
 #[test]
+fn a_branch_has_the_facts_that_its_line_had_before_it() {
+    let rng = &mut Rng::with_seed(3);
+    let (_, mut log, line) = log_of(200, rng);
+    let mut memory = MemoryLog::new();
+    Change::Append(line.0.to_vec()).apply(&mut memory).unwrap();
+    let whole = memory.clone();
+    for log in [&mut log as &mut dyn Log, &mut memory] {
+        log.rebase(line.end() / 4, None, &[]).unwrap();
+        let facts = Vec::from_iter(log.branches().into_iter().filter_map(|id| {
+            let (first, facts) = (log.branch(id).unwrap().first()?.logged_at, log.facts_before(id).unwrap());
+            let [earliest, latest] = [first - 1, first].map(|time| whole.tip_at(time).unwrap().facts.count);
+            assert!((earliest..=latest).contains(&facts.count));
+            Some(facts.count)
+        }));
+        assert!(facts.first() < facts.last(), "{facts:?}");
+    }
+}
+
+#[test]
 fn a_branch_goes_only_once_it_is_offered_and_old_and_comes_again_if_a_gap_is_left_behind() {
     let rng = &mut Rng::with_seed(3);
     let (disk, mut log, line) = log_of(30, rng);

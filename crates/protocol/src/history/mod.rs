@@ -19,6 +19,8 @@ use crate::signing::{Purpose, Signature};
 pub const BLOCK_BYTES: usize = 4096;
 /// In one message to a root. Each block may be a change of its own, and reports wait while those are made.
 pub const BLOCKS_AT_ONCE: usize = 16;
+/// Of a [`History::proof`], with its signatures. That is room for about a hundred revocations.
+pub const PROOF_BYTES: usize = 64 << 10;
 /// What a root signs of each block's hash.
 pub const BLOCK: Purpose = Purpose("history 1");
 
@@ -123,6 +125,24 @@ impl History {
     /// All that it revokes.
     pub fn revocations(&self) -> Revocations {
         self.entries().flatten().map(|entry| entry.act.revocations()).fold(Revocations::default(), Revocations::with)
+    }
+
+    /// What roots need of a history that they lack: its entries after so many blocks that revoke a token or a certificate, and its last block.
+    /// If those do not fit, the oldest are left out, which other nodes are likeliest to have.
+    pub fn proof(&self, from: usize) -> Vec<Block> {
+        let revokes = |blocks: &&[Block]| {
+            let revoked = entries_in(blocks).flatten().map(|entry| entry.act.revocations()).next().unwrap_or_default();
+            !revoked.tokens.is_empty() || !revoked.certificates.is_empty()
+        };
+        let later = self.whole().get(from.max(self.beginning().len())..).unwrap_or_default();
+        let last = &self.0[self.0.len().saturating_sub(1)..];
+        let mut room = Some(PROOF_BYTES);
+        let fits = |blocks: &&[Block]| {
+            room = room.and_then(|room| room.checked_sub(postcard::to_stdvec(blocks).ok()?.len()));
+            room.is_some()
+        };
+        let newest_first = [last].into_iter().chain(later.split_inclusive(|block| block.is_last).rev().filter(revokes));
+        Vec::from_iter(newest_first.take_while(fits)).into_iter().rev().flatten().cloned().collect()
     }
 
     fn last_hash(&self) -> Hash {

@@ -270,9 +270,10 @@ impl Cursors {
         ) {
             coder.plain(&mut cursor.filling);
         }
-        let mut rare = (cursor.looking_back, cursor.ending, cursor.clock_error, cursor.is_restored);
-        coder.usually(context!(Field::Cursor), &(last.looking_back, last.ending, last.clock_error, false), &mut rare);
-        (cursor.looking_back, cursor.ending, cursor.clock_error, cursor.is_restored) = rare;
+        let mut rare = (cursor.looking_back, cursor.ending, cursor.clock_error, cursor.is_restored, cursor.left_out);
+        let usual = (last.looking_back, last.ending, last.clock_error, false, None);
+        coder.usually(context!(Field::Cursor), &usual, &mut rare);
+        (cursor.looking_back, cursor.ending, cursor.clock_error, cursor.is_restored, cursor.left_out) = rare;
         coder.int(Field::Cursor, &on(u8::MAX, late.signum()), last.freshness.0.into(), &mut freshness.0);
     }
 }

@@ -102,6 +102,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
         hole: (time % 7 == 1).then_some((newest, time)),
         damaged_files: version as u16,
         is_restored: version % 3 == 1,
+        left_out: (version % 5 == 1).then_some(tiertrack_protocol::LeftOut { from: version, until: version / 2 }),
         pending: readings as u32,
         released: version / (1 + version % 3),
     });

@@ -3,4 +3,5 @@
 pub mod encode_queue;
 mod history;
 mod inquiries;
+mod outsiders;
 pub mod sessions;

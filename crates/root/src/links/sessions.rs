@@ -15,6 +15,7 @@ use tiertrack_query::HubId;
 use super::encode_queue::{EncodeQueue, Job};
 use super::history::{Signer, Supply};
 use super::inquiries::PendingInquiry;
+use super::outsiders::Outsiders;
 use crate::command::{Forwarded, LinkEvent, Mail, RootId};
 use crate::state::configs::Draft;
 use crate::{Applied, Forward, LeaderClock, Receipt, State};
@@ -94,6 +95,7 @@ struct Session {
 pub struct Sessions {
     id: RootId,
     links: BTreeMap<Conn, Session>,
+    outsiders: Outsiders,
     /// The events that this root has yet to see applied, each with when it happened. The first `forwarded` of them have
     /// been sent to the present leader.
     unapplied: VecDeque<(Mono, Forwarded)>,
@@ -130,6 +132,7 @@ impl Sessions {
         Sessions {
             id,
             links: BTreeMap::new(),
+            outsiders: Outsiders::default(),
             unapplied: VecDeque::new(),
             forwarded: 0,
             numbered: 0,
@@ -204,7 +207,8 @@ impl Sessions {
     pub fn receive(&mut self, now: Now, chunks: &[(Conn, Vec<u8>)]) -> bool {
         let mut by_link: BTreeMap<Conn, Vec<u8>> = BTreeMap::new();
         chunks.iter().for_each(|(conn, bytes)| by_link.entry(*conn).or_default().extend(bytes));
-        let Some((&first, &last)) = by_link.keys().next().zip(by_link.keys().next_back()) else { return false };
+        let has_outsider = by_link.extract_if(.., |&conn, bytes| self.outsiders.receive(conn, bytes)).count() > 0;
+        let Some((&first, &last)) = by_link.keys().next().zip(by_link.keys().next_back()) else { return has_outsider };
         let links = self.links.range_mut(first..=last);
         let work = links.filter_map(|(conn, link)| Some((*conn, link, by_link.get(conn)?)));
         let decode = |(conn, link, bytes): (Conn, &mut Session, &Vec<u8>)| (conn, link.decoder.decode(bytes));
@@ -219,7 +223,8 @@ impl Sessions {
                 self.hang_up(now, conn);
             }
         }
-        by_link.keys().any(|conn| self.links.get(conn).is_some_and(|link| link.heartbeat_due_at <= now.mono))
+        has_outsider
+            || by_link.keys().any(|conn| self.links.get(conn).is_some_and(|link| link.heartbeat_due_at <= now.mono))
     }
 
     /// Takes the kernel's count of the IP bytes that have come on a link. Without it, every message is taken to have had a
@@ -230,6 +235,9 @@ impl Sessions {
 
     /// Sends the heartbeats that are due.
     pub fn answer(&mut self, now: Now, state: &State) {
+        for (proof, size) in self.outsiders.answer(now.mono, state, &self.signer, &mut self.encoder.out) {
+            self.push(now, HubId::MAX, 0, (0, ip_bytes(size) as i32), LinkEvent::Outsider(proof.into()));
+        }
         let (has_leader, has_spare) = (self.has_leader(now), state.has_spare_budget());
         let has_stepped = |told: Option<ClockOffset>| match told.zip(self.wall_offset) {
             Some((told, present)) => (present - told).abs() > CLOCK_TOLERANCE,
@@ -463,10 +471,11 @@ impl Sessions {
         let Some(hub) = hub.filter(|_| !state.is_revoked(peer.serial) && self.unapplied.len() < MOST_UNAPPLIED) else {
             if is_current {
                 tracing::warn!(hub = peer.name, "refusing a hub that is revoked or not in the fleet");
-                let retired = state.index.hubs.get(&peer.name).filter(|_| !state.is_revoked(peer.serial));
-                let (signposts, mut encoder) = (retired.and_then(|&hub| state.signposts(hub)), Encoder::default());
-                let last_words = signposts.into_iter().chain([RootToHub::Refused]);
-                self.encoder.out.send(conn, last_words.flat_map(|message| encoder.encode(&message)).collect());
+                if !state.is_revoked(peer.serial) && self.unapplied.len() < MOST_UNAPPLIED {
+                    let signposts = state.index.hubs.get(&peer.name).and_then(|&hub| state.signposts(hub));
+                    return self.outsiders.greet(now.mono, conn, peer, signposts, &mut self.encoder.out);
+                }
+                self.encoder.out.send(conn, Encoder::default().encode(&RootToHub::Refused));
             }
             return self.encoder.out.close(conn);
         };
@@ -669,6 +678,7 @@ impl Sessions {
     }
 
     fn forget(&mut self, now: Now, conn: Conn) {
+        self.outsiders.forget(conn);
         if let Some(link) = self.links.get(&conn) {
             // The kernel may give up on a silent hub just before this does.
             if link.is_active && link.credit.can_speak() && now.mono >= link.silent_at - GATHER {

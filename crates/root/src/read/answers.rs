@@ -164,7 +164,7 @@ impl ReadSnapshot {
 
     /// Whether a query leaves out sensors that are in `latest` at a depot's cursor.
     fn is_left_out(&self, id: DepotId, query: &Query) -> bool {
-        query.rule.every.is_none() && self.left_out.get(&id).is_some_and(|&from| from <= query.born)
+        self.depots[id as usize].cursor.covered().is_left_out_of(query.born, query.rule)
     }
 
     /// Whether it is a stale source of every row that it has a part in, as it is if all its sensors are silent.
@@ -312,7 +312,7 @@ impl<'a> View<'a> {
             || !query.is_filled(summary.filled, key.window)
             || summary.any_released
             || is_held_back
-            || snapshot.left_out.keys().any(|&id| snapshot.is_left_out(id, query))
+            || snapshot.left_out.iter().any(|&id| snapshot.is_left_out(id, query))
         {
             (summary.time, summary.lived_to, summary.stale) = (Time::MAX, Time::MAX, 0);
             for &id in contributors.iter() {
@@ -323,7 +323,7 @@ impl<'a> View<'a> {
                 };
                 // A depot that has not heard of the query has not heard of a later sensor either, and so owes it nothing.
                 let own = group.changed.binary_search_by_key(&id, |it| it.0).map(|at| group.changed[at].1);
-                let is_in = covered.has_query(query.born, query.held_for.is_some())
+                let is_in = covered.has_query(query.born, query.rule, query.held_for.is_some())
                     && query.is_filled(covered.filled, key.window);
                 let time = match own.ok().filter(|it| it.added > query.born) {
                     _ if is_in => covered.time,
@@ -339,7 +339,8 @@ impl<'a> View<'a> {
                         Some(it) => snapshot.holds.covered_before(id, it.added).unwrap_or(time).max(time),
                         None => time,
                     };
-                let time = if snapshot.is_left_out(id, query) { -1 } else { time };
+                let is_left_out = covered.is_left_out_of(query.born, query.rule) || snapshot.is_left_out(id, query);
+                let time = if is_left_out { -1 } else { time };
                 if time != depot.cursor.time {
                     coverage.insert(entry.name.clone(), (time >= 0).then_some(time));
                 }
@@ -362,7 +363,7 @@ impl<'a> View<'a> {
         // Those that have no sensor left in the row may have had one.
         let is_shown =
             |id: &&DepotId| snapshot.sources.scope.as_ref().is_none_or(|it| it.depots.binary_search(id).is_ok());
-        let left_out = snapshot.left_out.keys().filter(is_shown).filter(|&&id| snapshot.is_left_out(id, query));
+        let left_out = snapshot.left_out.iter().filter(is_shown).filter(|&&id| snapshot.is_left_out(id, query));
         coverage.extend(left_out.map(|&id| (snapshot.catalog.depots[id as usize].name.clone(), None)));
 
         let no_readings = window_end.is_some_and(|end| summary.time > end) && readout.is_blank;

@@ -64,8 +64,8 @@ pub(super) struct DepotTable {
     pub views: DepotViews,
     /// The depots in the fleet, by the epoch of the leader that they last confirmed in to.
     pub by_leader: BTreeMap<u64, BTreeSet<DepotId>>,
-    /// See [`Catalog::left_out_from`].
-    pub left_out: Shared<BTreeMap<DepotId, Version>>,
+    /// Those in the fleet whose cursors are [`tiertrack_protocol::LeftOut`].
+    pub left_out: Shared<BTreeSet<DepotId>>,
     /// Of the state that it shows, and of that state's catalog.
     versions: Option<(u64, Version)>,
 }
@@ -96,10 +96,10 @@ impl DepotTable {
             is.map(|epoch| self.by_leader.entry(epoch).or_default().insert(id));
             self.by_leader.retain(|_, depots| !depots.is_empty());
         }
-        match state.catalog.left_out_from(id, new.cursor.fleet).filter(|_| new.cursor.readings > 0 && !new.released) {
-            Some(version) => drop(self.left_out.insert(id, version)),
-            None if self.left_out.contains_key(&id) => drop(self.left_out.remove(&id)),
-            None => {}
+        match (new.cursor.left_out.is_some() && !new.released, self.left_out.contains(&id)) {
+            (true, false) => drop(self.left_out.insert(id)),
+            (false, true) => drop(self.left_out.remove(&id)),
+            _ => {}
         }
         match page.get_mut(place % PAGE) {
             Some(old) => *old = new.into(),

@@ -3,11 +3,11 @@
 //!
 //! Reports wait while the state is read, so this only copies. The rows are made from the copy, by [`ReadSnapshot::answers`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use tiertrack_query::{Catalog, Cell, DepotId, HubId, Key, Query, QueryId, Span, Time, Version};
+use tiertrack_query::{Catalog, Cell, DepotId, HubId, Key, Query, QueryId, Span, Time};
 
 use super::depots::{DepotTable, DepotViews};
 use super::scope::Scope;
@@ -69,7 +69,7 @@ pub struct ReadSnapshot {
     pub(super) timeline: Shared<Timeline>,
     pub(super) holds: Shared<Holds>,
     pub(super) depots: DepotViews,
-    pub(super) left_out: Shared<BTreeMap<DepotId, Version>>,
+    pub(super) left_out: Shared<BTreeSet<DepotId>>,
     /// In order of name.
     pub(super) query_views: Vec<QueryView>,
 }

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::history::{Act, Block, Entry, Hash, Head, History, head_of};
-use tiertrack_query::{Edition, Time};
+use tiertrack_protocol::{Cursor, LeftOut};
+use tiertrack_query::{DepotId, Edition, Time};
 
 use super::State;
 use super::restore::{Origin, Restore, Wait};
@@ -93,6 +94,7 @@ impl State {
         rest.unwrap_or_default().iter().all(|block| self.take_block(block.clone()));
         let whole = self.history().whole().len();
         self.history.own.truncate(whole);
+        (0..self.depots.len() as DepotId).for_each(|depot| self.leave_out_of_later_queries(depot));
         self.history_head() != before
     }
 
@@ -103,6 +105,15 @@ impl State {
         self.history.own.append(&entry);
         self.history.unhurried = 0;
         self.replay(entry);
+    }
+
+    /// See [`LeftOut`]. It stays in every query that it is in already.
+    fn leave_out_of_later_queries(&mut self, depot: DepotId) {
+        let Cursor { version, fleet, left_out, .. } = self.cursor(depot);
+        if let Some((from, until)) = self.catalog.left_out_under(depot, fleet) {
+            let from = left_out.map_or(from.max(version + 1), |it| it.from);
+            self.depots[depot as usize].reported.cursor.left_out = Some(LeftOut { from, until });
+        }
     }
 
     /// Returns whether it was the next.

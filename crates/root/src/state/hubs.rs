@@ -161,6 +161,10 @@ impl State {
         if clock.epoch == self.leader.clock.epoch && self.leader.clock.mono - clock.mono > 2 * ANSWER {
             self.late_at = Some(self.now);
         }
+        if let LinkEvent::Outsider(proof) = event.event {
+            self.budget.charge(self.now, event.overhead.into());
+            return self.hear_outsider(*proof);
+        }
         let (hub, link) = (event.hub, LinkId { root, conn: event.conn });
         if hub as usize >= self.hubs.len() {
             return self.applied.mail.push((link, Mail::Close));
@@ -202,7 +206,7 @@ impl State {
                 }
             }
             LinkEvent::Closed => self.unlink(hub, link, true),
-            LinkEvent::Heard { .. } | LinkEvent::Silent | LinkEvent::Metered => {}
+            LinkEvent::Heard { .. } | LinkEvent::Silent | LinkEvent::Metered | LinkEvent::Outsider(_) => {}
         }
         // Serving looks at every hub's account, so those that are waiting for others' bytes to expire wait for a tick.
         if self.budget.needs_credit(hub) || !self.applied.addressed.is_empty() {

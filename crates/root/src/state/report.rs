@@ -139,7 +139,7 @@ impl State {
         self.depots[depot as usize].losses.cursor_moved(old, cursor);
         let reported = &mut self.depots[depot as usize].reported;
         let was = std::mem::replace(&mut reported.cursor, cursor).covered();
-        let terms = |it: Cursor| (it.version, it.looking_back, it.filling);
+        let terms = |it: Cursor| (it.version, it.looking_back, it.filling, it.left_out);
         if per_depot.is_empty() && terms(cursor) == terms(old) {
             return;
         }
@@ -147,13 +147,13 @@ impl State {
         reported.per_depot.advance(0, per_depot, |_| false, |key, old, new| moves.push((key, old, new)));
         // Under a newer version, values may feed more cells. Those that they fed already must not be given them twice.
         let mut joining = Vec::new();
-        if cursor.version > was.version || cursor.looking_back != was.looking_back {
+        if cursor.version > was.version || (cursor.looking_back, cursor.left_out) != (old.looking_back, old.left_out) {
             for (key, span) in reported.per_depot.iter() {
                 let is_new = |cell: &Cell| self.index.is_in(*cell, cursor.covered()) && !self.index.is_in(*cell, was);
                 joining.extend(outline.feeds(key.id).filter(is_new).map(|id| (Key { id, window: None }, span)));
             }
         }
-        let had_all = old.looked_back() >= outline.version;
+        let had_all = old.looked_back() >= outline.version && old.left_out.is_none();
         for (key, old, new) in moves {
             for id in outline.feeds(key.id) {
                 if had_all || self.index.is_in(id, was) {

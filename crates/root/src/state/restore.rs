@@ -7,6 +7,8 @@
 //! Roots cannot tell a whole vault from one with a gap, nor a first founding from a later one. But each hub names its history when it
 //! links, and one that has a signed block which the roots lack proves an epoch. It keeps that history until an operator has chosen.
 
+mod outsiders;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,8 @@ use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::HISTORY_RETRY;
 use tiertrack_query::{HubId, Problems, Time};
 
+use self::outsiders::Outsider;
+pub use self::outsiders::Proof;
 use super::State;
 use super::earlier::Gathering;
 use crate::command::Mail;
@@ -59,6 +63,9 @@ pub(super) struct Restore {
     /// Those of them that have entries which the roots lack.
     #[serde(default)]
     have_more: BTreeSet<HubId>,
+    /// By name, the hubs outside the fleet that have shown another history than the roots'.
+    #[serde(default)]
+    outsiders: BTreeMap<String, Outsider>,
     /// The hubs that an operator does not want to be waited for, until they next link.
     #[serde(default)]
     pub given_up: BTreeSet<HubId>,
@@ -171,9 +178,10 @@ impl State {
 
     /// Call once the vault has been replayed. What hubs had shown the lost roots says nothing of the vault.
     pub(super) fn await_most_hubs(&mut self, accepts_an_epoch: bool) {
-        let Restore { origin, have_more, witnesses, put_off, .. } = std::mem::take(&mut self.restore);
+        let Restore { origin, have_more, outsiders, witnesses, put_off, .. } = std::mem::take(&mut self.restore);
         let wait = Wait::MostHubs { accepts_an_epoch };
-        self.restore = Restore { origin, wait, was_loaded: true, have_more, witnesses, put_off, ..Restore::default() };
+        self.restore =
+            Restore { origin, wait, was_loaded: true, have_more, outsiders, witnesses, put_off, ..Restore::default() };
     }
 
     /// Whether the roots have loaded the vault, and have yet to learn that it was whole.
@@ -205,7 +213,8 @@ impl State {
         let Restore { wait, shown, have_more, .. } = &self.restore;
         let is_awaited = |hub: &HubId| have_more.contains(hub) || *wait != Wait::None && !shown.contains(hub);
         let hubs = (0..self.hubs.len() as HubId).filter(is_awaited).filter(|&hub| self.counts_as_a_hub(hub));
-        hubs.map(|hub| (&*self.catalog.hubs[hub as usize].name, have_more.contains(&hub)))
+        let hubs = hubs.map(|hub| (&*self.catalog.hubs[hub as usize].name, have_more.contains(&hub)));
+        hubs.chain(self.awaited_outsiders().map(|name| (name, true)))
     }
 
     fn counts_as_a_hub(&self, hub: HubId) -> bool {
@@ -262,7 +271,7 @@ impl State {
                 self.restore.heads.remove(&hub);
             } else if has_answered && self.history().has(head) {
                 self.supply(hub, head.blocks.min(self.history().whole().len()));
-            } else if has_answered && self.needs_no_proof(hub, head) {
+            } else if has_answered && (self.needs_no_proof(hub, head) || self.was_given_up_outside(hub, head)) {
                 self.supply(hub, 0);
             }
         }
@@ -294,13 +303,32 @@ impl State {
         }
         let turn = last.map_or(0, |it| it.hub + 1);
         let Some((&hub, &(head, _))) = heads.range(turn..).chain(heads.range(..turn)).find(|it| it.1.1) else { return };
-        let known = match self.restore.origin {
-            _ if head.first != self.history().head().first => usize::MAX,
+        let from = self.blocks_known_of(head).min(head.blocks.saturating_sub(1));
+        self.ask_for_history(Reading { hub, head, from, asked_at: self.now, unfinished: Vec::new() });
+    }
+
+    /// How many blocks of another history need not be read. Nothing that another founding has revoked was good here.
+    fn blocks_known_of(&self, head: Head) -> usize {
+        match self.restore.origin {
+            _ if head.first != self.history().head().first => head.blocks,
             Origin::Epoch { blocks, .. } => blocks,
             _ => self.history().whole().len(),
-        };
-        let from = known.min(head.blocks.saturating_sub(1));
-        self.ask_for_history(Reading { hub, head, from, asked_at: self.now, unfinished: Vec::new() });
+        }
+    }
+
+    fn is_trusted(&self, block: &Block) -> bool {
+        block.signature.as_ref().is_some_and(|it| !self.is_revoked(it.serial))
+    }
+
+    /// Takes the whole entries out of `blocks`, and revokes again all that they do.
+    fn revoke_as_in(&mut self, blocks: &mut Vec<Block>) {
+        let whole = blocks.iter().rposition(|block| block.is_last).map_or(0, |last| last + 1);
+        let revoked = entries_in(&blocks[..whole]).flatten().map(|entry| entry.act.revocations());
+        let revoked = revoked.fold(Revocations::default(), Revocations::with).without(&self.revocations());
+        if revoked != Revocations::default() {
+            self.change_at_once("the roots".into(), self.ticked_at.unwrap_or(0), Change::RevokeAgain(revoked));
+        }
+        blocks.drain(..whole);
     }
 
     fn ask_for_history(&mut self, reading: Reading) {
@@ -314,10 +342,10 @@ impl State {
             return self.gather_from_hub(hub, blocks);
         }
         let Some(mut reading) = self.restore.reading.take_if(|it| it.hub == hub) else { return };
-        let is_trusted = |block: &Block| block.signature.as_ref().is_some_and(|it| !self.is_revoked(it.serial));
         // The lost roots' key may have been revoked since. A hub that these roots have heard before has no such excuse.
         let is_new = !self.restore.shown.contains(&hub) || self.restore.have_more.contains(&hub);
-        let (trusted, count) = (Vec::from_iter(blocks.iter().take_while(|it| is_trusted(it)).cloned()), blocks.len());
+        let (trusted, count) =
+            (Vec::from_iter(blocks.iter().take_while(|it| self.is_trusted(it)).cloned()), blocks.len());
         if count == 0 || trusted.len() < count && !is_new {
             self.supply(hub, 0);
             return self.review_restore();
@@ -327,13 +355,7 @@ impl State {
             return;
         }
         reading.unfinished.extend(trusted);
-        let whole = reading.unfinished.iter().rposition(|block| block.is_last).map_or(0, |last| last + 1);
-        let revoked = entries_in(&reading.unfinished[..whole]).flatten().map(|entry| entry.act.revocations());
-        let revoked = revoked.fold(Revocations::default(), Revocations::with).without(&self.revocations());
-        if revoked != Revocations::default() {
-            self.change_at_once("the roots".into(), self.ticked_at.unwrap_or(0), Change::RevokeAgain(revoked));
-        }
-        reading.unfinished.drain(..whole);
+        self.revoke_as_in(&mut reading.unfinished);
         reading.unfinished.truncate(LONGEST_REVOCATION);
         if reading.from + count < reading.head.blocks {
             return self.ask_for_history(Reading { from: reading.from + count, asked_at: self.now, ..reading });
@@ -361,6 +383,7 @@ impl State {
     fn supply(&mut self, hub: HubId, kept: usize) {
         self.restore.have_more.remove(&hub);
         self.restore.given_up.remove(&hub);
+        self.restore.outsiders.remove(&self.catalog.hubs[hub as usize].name);
         self.note_shown(hub, Some(kept));
     }
 
@@ -377,9 +400,12 @@ impl State {
     }
 
     pub(super) fn give_up_on_hubs(&mut self, who: String, time: Time, mut names: Vec<String>) -> Outcome {
-        if let Some(name) = names.iter().find(|&name| !self.index.hubs.contains_key(name)) {
+        let is_known = |name: &String| self.index.hubs.contains_key(name) || self.restore.outsiders.contains_key(name);
+        if let Some(name) = names.iter().find(|name| !is_known(name)) {
             return Outcome::Refused(Problems(vec![format!("there is no hub named {name}")]));
         }
+        self.give_up_outsiders(&who, time, &names);
+        names.retain(|name| self.index.hubs.contains_key(name));
         self.give_up_on_holders(&who, time, &names.iter().map(|name| self.index.hubs[name]).collect());
         if self.is_as_release_0_5 {
             self.gather_without(who, time, names);
@@ -394,11 +420,15 @@ impl State {
                     false => drop(self.restore.given_up.insert(hub)),
                 }
             }
-            let what = format!("gave up on any changes that only these hubs hold: {}", names.join(", "));
-            self.access.record(AuditEntry { time, who, what });
+            self.audit_giving_up(who, time, &names);
             self.review_restore();
         }
         Outcome::Done
+    }
+
+    fn audit_giving_up(&mut self, who: String, time: Time, names: &[String]) {
+        let what = format!("gave up on any changes that only these hubs hold: {}", names.join(", "));
+        self.access.record(AuditEntry { time, who, what });
     }
 
     /// Call for an epoch whose root has a file of the history, and may have been down during a revocation.

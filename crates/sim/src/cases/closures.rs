@@ -33,7 +33,11 @@ const RETIRE: Action = Action::Retire { node: DEPOT };
 const KILL: Action = Action::Kill { node: DEPOT };
 
 fn network() -> World {
-    let mut world = hushed(Plan { true_clocks: false, has_archive: true, ..plan() });
+    network_with(None)
+}
+
+fn network_with(vault: Option<Millis>) -> World {
+    let mut world = hushed(Plan { true_clocks: false, has_archive: true, vault, ..plan() });
     put_rule(&mut world, 5000);
     world.run_for(10_000).unwrap();
     world
@@ -359,19 +363,10 @@ fn depots_that_were_let_go_together_turn_up_with_no_break() {
 }
 
 #[test]
-fn a_newer_query_has_the_readings_of_a_retired_depot_that_turns_up_while_a_hub_is_awaited() {
-    for hub in [0, 1].map(Node::Hub) {
-        let mut world = network();
-        play(&mut world, &[(CUT, 0), (RETIRE, 30_000)]);
-        let time = world.control.time(world.now);
-        fixtures::put_query(&mut world, time, fixtures::count(10_000));
-        world.run_for(30_000).unwrap();
-        read(&mut world, FRIDGE);
-        play(&mut world, &[(Action::BackupRoots, 0), (Action::Kill { node: hub }, 0), (Action::RestoreRoots, 0)]);
-        after(&mut world, MEND, 40_000);
-        after(&mut world, Action::Start { node: hub }, 90_000);
-        assert_eq!(tallies(&world)[0], (1, 0));
-        assert_eq!(total(&mut world), 1.0, "a newer query leaves it out");
+fn a_newer_query_has_the_readings_of_a_retired_depot_that_turns_up_after_a_restore_while_a_hub_is_down() {
+    for (hub, vault) in [0, 1].into_iter().flat_map(|hub| [(hub, None), (hub, Some(100))]) {
+        let readings = turn_up_while_a_hub_is_down(hub, vault, |world| after(world, MEND, 40_000));
+        assert_eq!(readings, 1.0, "a newer query leaves it out: {hub} {vault:?}");
     }
 }
 
@@ -389,24 +384,30 @@ fn a_stay_that_release_0_4_had_closed_counts_nothing_more() {
 }
 
 /// It is cut off and retired, a query is added, and it then reads. The roots are restored while a hub is down, and it turns up
-/// `meanwhile`. Says how many readings the query has.
-fn turn_up_while_a_hub_is_awaited(meanwhile: impl FnOnce(&mut World)) -> f64 {
-    let (mut world, hub) = (network(), Node::Hub(0));
+/// `meanwhile`. With a `vault`, two of the three are down, and are awaited. Says how many readings the query has.
+fn turn_up_while_a_hub_is_down(hub: usize, vault: Option<Millis>, meanwhile: impl FnOnce(&mut World)) -> f64 {
+    let (mut world, hub) = (network_with(vault), Node::Hub(hub));
     play(&mut world, &[(CUT, 0), (RETIRE, 30_000)]);
     let time = world.control.time(world.now);
     fixtures::put_query(&mut world, time, fixtures::count(10_000));
     world.run_for(30_000).unwrap();
     read(&mut world, FRIDGE);
-    play(&mut world, &[(Action::BackupRoots, 0), (Action::Kill { node: hub }, 0), (Action::RestoreRoots, 0)]);
+    let down = Vec::from_iter([hub].into_iter().chain(vault.map(|_| Node::Hub(2))));
+    after(&mut world, Action::BackupRoots, 0);
+    down.iter().for_each(|&node| after(&mut world, Action::Kill { node }, 0));
+    after(&mut world, Action::RestoreRoots, 0);
     meanwhile(&mut world);
-    after(&mut world, Action::Start { node: hub }, 90_000);
+    let (state, is_awaited) = (&world.control.state, vault.is_some());
+    assert_eq!((state.awaited_hubs().count(), state.counts_nothing()), (if is_awaited { 2 } else { 0 }, is_awaited));
+    down.iter().for_each(|&node| after(&mut world, Action::Start { node }, 0));
+    world.run_for(90_000).unwrap();
     assert_eq!(tallies(&world)[0], (1, 0));
     total(&mut world)
 }
 
 #[test]
-fn a_newer_query_has_a_retired_depot_that_turns_up_during_an_upgrades_wait() {
-    let readings = turn_up_while_a_hub_is_awaited(|world| {
+fn a_newer_query_has_a_retired_depot_that_turns_up_after_an_upgrade_while_a_hub_is_down() {
+    let readings = turn_up_while_a_hub_is_down(0, None, |world| {
         world.control.state.note_upgrade();
         let upgraded = world.control.state.snapshot();
         world.control.restore(world.now, &upgraded, None).unwrap();
@@ -416,11 +417,13 @@ fn a_newer_query_has_a_retired_depot_that_turns_up_during_an_upgrades_wait() {
 }
 
 #[test]
-fn a_newer_query_has_a_retired_depot_that_had_turned_up_in_a_backup_from_a_wait() {
-    let readings = turn_up_while_a_hub_is_awaited(|world| {
-        play(world, &[(MEND, 40_000), (Action::BackupRoots, 0), (Action::RestoreRoots, 20_000)]);
-    });
-    assert_eq!(readings, 1.0, "a newer query leaves it out");
+fn a_newer_query_has_a_retired_depot_that_had_turned_up_in_a_backup_from_after_a_restore() {
+    for vault in [None, Some(100)] {
+        let readings = turn_up_while_a_hub_is_down(0, vault, |world| {
+            play(world, &[(MEND, 40_000), (Action::BackupRoots, 0), (Action::RestoreRoots, 20_000)]);
+        });
+        assert_eq!(readings, 1.0, "a newer query leaves it out: {vault:?}");
+    }
 }
 
 /// An old image of a retired depot has a pending reading, which is discarded while it is away. It is brought back, and its power fails after

@@ -3,11 +3,13 @@
 use tiertrack_protocol::history::History;
 use tiertrack_root::{Change, Command, Outcome};
 
+use super::fixtures;
 use crate::action::Action;
 use crate::control::VaultFault;
 use crate::rewinds::Step::{ApplyAgain, Backup, Column, Fault, Hush, Move, Relabel, RelabelDepot, Restore, StartAnew};
 use crate::rewinds::{Rewinds, Step, run_seed, run_seed_with_columns};
 use crate::roster::{Node, REGIONS};
+use crate::world::World;
 
 const HUBS: [Node; 2] = [Node::Hub(0), Node::Hub(1)];
 
@@ -229,6 +231,49 @@ fn hubs_that_have_more_bar_changes_until_the_roots_are_restored_with_their_histo
     rewinds.world.control.next_file = Some(kept);
     rewinds.after(Restore(0), 0).and_then(|()| rewinds.come_to_rest()).unwrap();
     assert_eq!(rewinds.world.control.state.catalog().fleet_version, 1);
+}
+
+/// A hub joins while the only other is down, and alone hears of that and of a revocation. The roots are then restored without their history.
+fn with_a_hub_that_is_newer_than_the_roots() -> World {
+    let mut world = fixtures::running(fixtures::plan());
+    fixtures::play(
+        &mut world,
+        &[(Action::BackupRoots, 0), (Action::Kill { node: HUBS[0] }, 0), (Action::AddHub, 15_000)],
+    );
+    let change = Change::RevokeCertificate { serial: 77 };
+    world.control.administer(world.now, Command::Admin { who: "operator".into(), time: 0, change }, None);
+    world.run_for(15_000).unwrap();
+    (world.control.next_file, world.histories.may_be_lost, world.has_own_checker) =
+        (Some(History::default()), true, true);
+    fixtures::play(&mut world, &[(Action::RestoreRoots, 0), (Action::Heal, 30_000)]);
+    world.check_hubs_with_more_are_named().unwrap();
+    assert!(world.control.state.awaited_hubs().eq([("h1", true)]) && world.control.state.is_revoked(77));
+    assert!(!world.control.takes_changes());
+    world
+}
+
+#[test]
+fn a_hub_that_only_a_lost_change_added_is_named_until_the_roots_have_its_history() {
+    let mut world = with_a_hub_that_is_newer_than_the_roots();
+    world.control.next_file = Some(world.histories.at_hubs[&1].clone());
+    fixtures::play(&mut world, &[(Action::RestoreRoots, 60_000)]);
+    // The other has the first epoch's own entry for the revocation.
+    assert!(world.control.state.awaited_hubs().eq([("h0", true)]));
+    fixtures::give_up_on(&mut world, HUBS[0], 10_000);
+    assert!(world.control.takes_changes() && world.control.state.catalog().hubs.len() == 2);
+    assert!(world.histories.at_hubs.values().all(|it| it.head() == world.control.state.history().head()));
+}
+
+#[test]
+fn such_a_hub_is_given_up_once_and_can_then_be_added_again() {
+    let mut world = with_a_hub_that_is_newer_than_the_roots();
+    fixtures::give_up_on(&mut world, HUBS[1], 60_000);
+    assert!(world.control.takes_changes());
+    let (time, change) = (world.control.time(world.now), Change::ApplyFleet(world.oracle.roster.fleet().into()));
+    world.control.administer(world.now, Command::Admin { who: "operator".into(), time, change }, None);
+    world.run_for(60_000).unwrap();
+    assert!(world.control.takes_changes());
+    assert_eq!(world.histories.at_hubs[&1].head(), world.control.state.history().head());
 }
 
 /// The two fleets have one version, and their sensors the same names and numbers.

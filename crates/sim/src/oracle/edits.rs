@@ -162,12 +162,4 @@ impl Oracle {
         let names = |oracle: &Oracle| Vec::from_iter(oracle.made.iter().map(|it| (it.version, it.time)));
         names(self).starts_with(&names(backup))
     }
-
-    /// Whether a node has joined the fleet after this version.
-    pub fn has_grown_since(&self, version: Version) -> bool {
-        let size = |roster: &Roster| roster.hubs.len() + roster.depots.len();
-        let mut all = self.made.iter().chain(&self.undone).filter(|made| made.version <= version);
-        size(&self.roster) > self.founding_size
-            && !all.any(|made| matches!(&made.effect, Effect::Fleet(roster) if size(roster) == size(&self.roster)))
-    }
 }

@@ -13,9 +13,9 @@ impl Watch {
     pub(super) fn check_coverage(&mut self, number: Option<usize>, row: &Row, scene: &Scene) -> Result<Seen> {
         let mut seen = self.seen.remove(&(number, row.window)).unwrap_or_default();
         // A depot that is brought back is like one that is added.
-        seen.settled &= seen.released & !scene.released == 0;
+        seen.settled &= seen.released.depots & !scene.released == 0;
         if !row.held || seen.coverage.is_empty() {
-            seen.released = scene.released;
+            seen.released = scene.released_now();
         }
         let group = number.map_or(&self.whole, |number| &self.groups[number]);
         let members = &group.members;

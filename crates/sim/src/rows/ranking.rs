@@ -14,7 +14,7 @@ impl Watch {
                 (seen.coverage, seen.released)
             }
             // An empty ranking states no coverage, so it can be judged only when it has to be current.
-            None if scene.demands_current(&self.whole) => (whole.collect(), scene.released),
+            None if scene.demands_current(&self.whole) => (whole.collect(), scene.released_now()),
             None => return Ok(()),
         };
         let truth = |group| self.truth(group, None, &coverage, released, scene);

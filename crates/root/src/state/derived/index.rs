@@ -189,11 +189,10 @@ impl Index {
         self.terms.contains_key(&query)
     }
 
-    /// The version that added one of the index's own cells.
     /// Whether a depot that is `covered` so far has its part in a cell.
     pub fn is_in(&self, cell: Cell, covered: Covered) -> bool {
-        let Terms { born, has_for, .. } = self.terms[&cell.query].0;
-        covered.has_query(born, has_for)
+        let Terms { born, rule, has_for, .. } = self.terms[&cell.query].0;
+        covered.has_query(born, rule, has_for)
     }
 
     /// `None` if the depot has no such measure.

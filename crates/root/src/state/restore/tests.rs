@@ -140,6 +140,32 @@ fn a_hub_that_knows_of_a_gap_begins_an_epoch_however_late_it_links_and_though_th
 }
 
 #[test]
+fn so_does_a_hub_that_is_not_in_the_fleet_but_only_once_for_each_history() {
+    let [_, mut lost] = backup_and_lost();
+    let mut state = loaded(State::restore(&lost.snapshot()).unwrap());
+    let show = |state: &mut State, history: &History, is_signed: bool| {
+        let signature = is_signed.then(|| Signature { serial: ROOT_KEY, signer: [].into(), bytes: [].into() });
+        let blocks = history.proof(1).into_iter().map(|it| Block { signature: signature.clone(), ..it });
+        let blocks = blocks.filter(|_| is_signed).collect();
+        state.hear_outsider(Proof { name: format!("new{is_signed}"), serial: 5, head: history.head(), blocks });
+    };
+    show(&mut state, lost.history(), true);
+    lost.apply(Command::Vault(VaultStep::Gap { reign: 2 }));
+    change(&mut lost, Change::RevokeCertificate { serial: 78 });
+    put_rule(&mut lost, "last");
+    show(&mut state, lost.history(), false);
+    assert!(state.is_resuming());
+    show(&mut state, lost.history(), true);
+    assert!(state.awaits_an_operator() && awaited(&state) == [("newtrue", true)] && state.is_revoked(78));
+
+    change(&mut state, Change::CallItARestore);
+    change(&mut state, Change::GiveUpOnHubs(vec!["newtrue".into()]));
+    let mut state = loaded(state);
+    show(&mut state, lost.history(), true);
+    assert!(state.is_resuming() && !state.awaits_an_operator());
+}
+
+#[test]
 fn a_founding_is_an_epoch_once_a_hub_shows_an_earlier_one() {
     let ([_, lost], mut state) = (backup_and_lost(), after([founding(7)]));
     link(&mut state, 0, &History::default());
