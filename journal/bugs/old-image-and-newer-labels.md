@@ -18,7 +18,7 @@ After a restore and a lost disk, the same befell log that was ahead of the clock
 **Fix.** `Depot::offer` keeps the number. The depot then holds its reports until [the roots have revived it](newer-query-left-out-a-retired-sensor.md). A run under a rule that reads the old label is cut at the report that shows it.
 The lab's checker had expected the present labels of a reading that counts later, and now demands its receipt's.
 
-**What is left.** [`record --logged` can name another version](../../docs/known-issues/wrong/record-can-name-another-fleet-than-an-old-images-receipt.md) with the same labels.
+**What is left.** [`record --logged` can name another version](../bugs/record-names-another-fleet-than-the-receipt.md) with the same labels.
 
 **Cost.** A round trip and a second welcome before such a depot reports. The sensor is out of `latest` until its next reading.
 

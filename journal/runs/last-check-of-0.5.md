@@ -13,7 +13,7 @@ These ran one after another, with `--seconds 120` and every kind of fault, in a 
 | 8102 | `count` 7, `silent` 25, `bound` 164, `ranking` 7 | The same |
 | | `forward` 1 | `version` fell from 779 to 686 at a restore. [The guide](../../docs/control-room.md#backups) allows that, and the third promise does not, so it is [listed](../bugs/restore-moves-the-version-back.md) |
 | 8103 | Nothing | |
-| 8104 | `labels` 1 | Beside a clone, a receipt had fleet 3 and the record 5, with the same labels. That is [a known issue](../../docs/known-issues/wrong/record-can-name-another-fleet-than-an-old-images-receipt.md) |
+| 8104 | `labels` 1 | Beside a clone, a receipt had fleet 3 and the record 5, with the same labels. That is [a known issue](../bugs/record-names-another-fleet-than-the-receipt.md) |
 
 **A restore dates a clone's readings inside coverage that was published without them.** One copy of a depot is idle and is being covered, while the other takes readings. The roots are restored,
 and the other gets its turn. Its readings should be logged again after the last `covered_to`, and without the restore they are. With it they keep their log times, so the log and the archive contradict the last answers

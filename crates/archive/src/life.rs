@@ -83,7 +83,8 @@ impl Life {
         described_by(&self.descriptions, &row.depot, row.number, row.fleet.zip(row.logged_at))
     }
 
-    /// A version of the fleet that has a reading's labels. That of its log time lacks them if another disk had heard of a relabel by then.
+    /// The version of the fleet that a reading's receipt named, if that had the sensor under its number. Otherwise it is some version that has its
+    /// labels: that of its log time lacks them if another disk had heard of a relabel by then.
     pub fn fleet_of(&self, row: &Row) -> Option<tiertrack_query::Version> {
         let before_relabel = |place: usize| {
             let own = Some(&self.descriptions[place]).filter(|it| it.is_retired)?;
@@ -92,7 +93,12 @@ impl Life {
             self.descriptions.iter().filter(is_heir).find(|it| !it.is_retired)?;
             Some(self.descriptions[..place].iter().rfind(|it| it.has_number_of(own))?.version)
         };
-        row.fleet.map(|fleet| self.subject_of(row).and_then(before_relabel).unwrap_or(fleet))
+        let has_it = |&fleet: &tiertrack_query::Version| {
+            let place = described_by(&self.descriptions, &row.depot, row.number, Some(fleet).zip(row.logged_at));
+            place.map(|it| &self.descriptions[it]).is_none_or(|it| it.version <= fleet && !it.is_retired)
+        };
+        let of_log_time = || row.fleet.map(|fleet| self.subject_of(row).and_then(before_relabel).unwrap_or(fleet));
+        row.taken_under.filter(has_it).or_else(of_log_time)
     }
 
     /// When the fleet's history began. What it says of earlier times is as a migration found it.

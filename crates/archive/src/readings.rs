@@ -37,12 +37,30 @@ pub(crate) struct OrderSource {
 }
 
 impl OrderSource {
-    /// Those of the `count` readings that a block has for the sensor at one place. `bytes` are the order's.
-    pub fn log_times(&self, bytes: &[u8], (keys, place): (&Keys, usize), count: usize) -> Result<Vec<Time>> {
-        let mut times = Vec::new();
+    /// The log time of each of the `count` readings that a block has for the sensor at one place, and the fleet of its receipt if that
+    /// was another. `bytes` are the order's.
+    pub fn log_times(
+        &self,
+        bytes: &[u8],
+        (keys, place): (&Keys, usize),
+        count: usize,
+    ) -> Result<Vec<(Time, Option<Version>)>> {
+        // A batch may be in parts. So this has every reading of the last log time, and whether it is the sensor's.
+        let (mut times, mut recent, mut recent_at) = (Vec::new(), Vec::new(), -1);
         self.order.read(&self.path, bytes, |batch| {
-            let count = batch.all_sensors().filter(|&it| it == keys.numbers[place]).count();
-            times.resize(times.len() + count, batch.logged_at);
+            if std::mem::replace(&mut recent_at, batch.logged_at) != batch.logged_at {
+                recent.clear();
+            }
+            let own_among_last = |all: &[bool], count: usize| all.iter().rev().take(count).filter(|it| **it).count();
+            let before = recent.len();
+            recent.extend(batch.all_sensors().map(|it| it == keys.numbers[place]));
+            times.resize(times.len() + own_among_last(&recent, recent.len() - before), (batch.logged_at, None));
+            for record in &batch.others {
+                if let &Record::TakenUnder { fleet, readings } = record {
+                    let own = own_among_last(&std::mem::take(&mut recent), readings as usize);
+                    times.iter_mut().rev().take(own).for_each(|it| it.1 = Some(fleet));
+                }
+            }
             Ok(())
         })?;
         let own = times.get(if place == 0 { keys.earlier as usize } else { 0 }..).and_then(|rest| rest.get(..count));
@@ -70,6 +88,8 @@ pub struct Row {
     pub fleet: Option<Version>,
     pub depot: Arc<str>,
     pub(crate) number: Option<SensorNo>,
+    /// The fleet that its receipt named, if it was logged again under another.
+    pub(crate) taken_under: Option<Version>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -206,7 +226,15 @@ impl Selection {
         let (depot, period) = (source.depot.clone(), self.period.clone());
         let Some((from, keys)) = source.order.clone() else {
             let (standing, logged_at, fleet) = (Standing::Undated, None, None);
-            let row = |point| Row { point, standing, logged_at, fleet, depot: depot.clone(), number: None };
+            let row = |point| Row {
+                point,
+                standing,
+                logged_at,
+                fleet,
+                depot: depot.clone(),
+                number: None,
+                taken_under: None,
+            };
             return self.points(source, sensor, period).map_ok(|it| it.into_iter().map(row).collect()).await;
         };
         let (runs, bytes) = futures_util::try_join!(
@@ -218,9 +246,19 @@ impl Selection {
             let standing = if order.marks.is_empty() { Standing::Derived } else { Standing::AsLogged };
             for (place, points) in runs {
                 let (number, times) = (keys.numbers[place], from.log_times(&bytes, (&keys, place), points.len())?);
-                for (point, time) in points.into_iter().zip(times).filter(|it| period.contains(&it.0.time)) {
+                for (point, (time, taken_under)) in
+                    points.into_iter().zip(times).filter(|it| period.contains(&it.0.time))
+                {
                     let (logged_at, fleet) = (Some(time), order.fleets.at(time));
-                    rows.push(Row { point, standing, logged_at, fleet, depot: depot.clone(), number: Some(number) });
+                    rows.push(Row {
+                        point,
+                        standing,
+                        logged_at,
+                        fleet,
+                        depot: depot.clone(),
+                        number: Some(number),
+                        taken_under,
+                    });
                 }
             }
             Ok(rows)

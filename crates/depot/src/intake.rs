@@ -245,15 +245,15 @@ impl<L: Log> Depot<L> {
         logged_at: Option<Time>,
         readings: &[Reading],
     ) -> Result<Receipt, IntakeError> {
-        self.offer_stamped(now, origin, logged_at, readings, &mut |_| None)
+        self.offer_stamped(now, origin, (logged_at, None), readings, &mut |_| None)
     }
 
-    /// The same, where `stamp_of` gives the stamps that they have been logged with.
+    /// The same, where `stamp_of` gives the stamps that they have been logged with, and `taken_under` is the fleet of their receipt.
     pub(crate) fn offer_stamped(
         &mut self,
         now: Now,
         origin: Origin,
-        logged_at: Option<Time>,
+        (logged_at, taken_under): (Option<Time>, Option<Version>),
         readings: &[Reading],
         stamp_of: &mut dyn FnMut(Reading) -> Option<Stamp>,
     ) -> Result<Receipt, IntakeError> {
@@ -281,7 +281,11 @@ impl<L: Log> Depot<L> {
             }
         }
         let offer = Offer { items: &items, numbers: &numbers, stamps: &stamps };
-        let (draft, receipt) = self.judge_batch(now, origin, offer, false)?;
+        let (mut draft, receipt) = self.judge_batch(now, origin, offer, false)?;
+        if let Some(fleet) = taken_under.filter(|&it| it != heard && draft.has_counted_any()) {
+            let late = draft.others.iter().filter(|it| matches!(it, Record::Late { .. })).count();
+            draft.others.push(Record::TakenUnder { fleet, readings: (draft.readings.len() + late) as u32 });
+        }
         self.log_draft(now, logged_at, draft, receipt)
     }
 

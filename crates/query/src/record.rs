@@ -98,6 +98,9 @@ pub enum Record {
     Recheck { sensor: SensorNo, from: Time, to: Time },
     /// It is logged before its readings, so that no copy has any of them without it. No value depends on it.
     Stamp(crate::Stamp),
+    /// The last so many readings that count, which are those of its batch, were first logged under this version of the fleet.
+    /// No value depends on it.
+    TakenUnder { fleet: Version, readings: u32 },
 }
 
 /// Why a reading is pending.

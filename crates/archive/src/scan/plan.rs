@@ -355,8 +355,9 @@ impl Job {
         };
         let points = stored.concat();
         let times = from.log_times(outlines, (keys, place.place), points.len())?;
-        let all =
-            Vec::from_iter(points.into_iter().zip(times).map(|(point, time)| (self.described_at(place, time), point)));
+        let all = Vec::from_iter(
+            points.into_iter().zip(times).map(|(point, (time, _))| (self.described_at(place, time), point)),
+        );
         Ok(all
             .chunk_by(|a, b| a.0 == b.0)
             .map(|alike| run(alike[0].0, alike.iter().map(|it| it.1).collect()))

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use fastrand::Rng;
 use futures_util::TryStreamExt;
 use object_store::memory::InMemory;
-use tiertrack_archive::{Archive, Compactor, Fleets, Piece, Row, Upload, Wanted};
+use tiertrack_archive::{Archive, Compactor, Fleets, Life, Piece, Row, Upload, Wanted};
 use tiertrack_query::{Batch, Doubt, Heard, Mark, Reading, Record, Time};
 use tiertrack_records::fetch::{Answer, Ask, End, Filter, Totals, TotalsPart};
 use tiertrack_series::readings_in;
@@ -144,6 +144,24 @@ async fn every_record_comes_back_in_log_order_and_every_reading_with_its_log_tim
         }
         check_rows(&archive, &log).await;
         crate::assert_lacks_only_its_fleet(&archive, &[("d1", START + 48 * HOUR)]).await;
+    }
+}
+
+#[tokio::test]
+async fn readings_that_were_logged_again_have_the_fleet_of_their_receipt_though_their_batch_is_in_parts() {
+    let (archive, logged_at) = (in_memory(), RELABELLED + HOUR);
+    let batch = |times: &[(u16, Time)], others| {
+        let readings = times.iter().map(|&(sensor, time)| Reading { sensor, time: START + time, value: 0 }).collect();
+        Batch { logged_at, boot: 1, readings, others }
+    };
+    let again = vec![Record::TakenUnder { fleet: 1, readings: 3 }];
+    let batches =
+        [batch(&[(1, 1)], vec![]), batch(&[(1, 2), (2, 2)], vec![]), batch(&[(1, 3)], again), batch(&[(1, 4)], vec![])];
+    archive.store("h1", vec![Log { batches: batches.into() }.upload(-1, logged_at)]).await.unwrap();
+    for _ in 0..2 {
+        let fleets = Vec::from_iter(rows(&archive, "a").await.iter().map(|it| Life::unknown("a").fleet_of(it)));
+        assert_eq!(fleets, [8, 1, 1, 8].map(Some));
+        merge(&archive).await;
     }
 }
 

@@ -5,6 +5,7 @@
 //!
 //! Branches come before anything else is logged or sealed, even after a crash, or their log times would be taken. Strays hold nothing up.
 
+mod fleets;
 mod kept;
 
 use std::collections::btree_map::Entry;
@@ -16,6 +17,7 @@ use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::CLOCKS_AGREE;
 use tiertrack_query::{Batch, Log, Millis, Reading, Record, Stamp, StampFinder, Time, runs_of, sensors_in};
 
+use self::fleets::{StrayFleet, note_fleets, taken_under};
 pub use self::kept::KeptReading;
 use super::hearing::changed_periods;
 use super::stamps::Dater;
@@ -47,6 +49,7 @@ pub(super) struct Queue {
     /// Where these strays parted from the log, until one of them has proved new to it.
     parted_at: Option<Time>,
     stamps: Box<StampFinder>,
+    stray_fleet: StrayFleet,
 }
 
 #[derive(Clone, Copy)]
@@ -158,7 +161,8 @@ impl<L: Log> Depot<L> {
         let stretches = self.take_stranded();
         self.strays.is_foreign = false;
         self.strays.parted_at = stretches.first().map(|first| first.after.max(0));
-        self.strays.add(stretches.into_iter().flat_map(|stretch| stretch.batches).collect());
+        let batches = stretches.into_iter().flat_map(|it| self.strays.stray_fleet.batches_of(it, &self.log)).collect();
+        self.strays.add(batches);
     }
 
     fn offer_slice(&mut self, now: Now, queue: &mut Queue) -> Result<(), IntakeError> {
@@ -195,7 +199,8 @@ impl<L: Log> Depot<L> {
             }
         }
         if let Some(next) = waiting.into_iter().min_by_key(|id| offering.starts.get(id).copied()) {
-            let (batches, facts) = (self.log.branch(next)?, self.log.facts_before(next)?);
+            let (mut batches, facts) = (self.log.branch(next)?, self.log.facts_before(next)?);
+            note_fleets(&mut batches, facts.last_heard().map(|it| it.fleet));
             let in_doubt_to = self.log.gaps().iter().map(|gap| gap.newest).max();
             let is_crowded = self.log.tip().facts.pending.count() as usize >= MOST_PENDING / 2;
             if is_crowded && batches.iter().flat_map(Batch::counted).all(|reading| Some(reading.time) <= in_doubt_to) {
@@ -276,7 +281,9 @@ impl<L: Log> Depot<L> {
             (Origin::Suspect, suspect),
         ];
         for (origin, some) in parts {
-            self.offer_stamped(now, origin, Some(logged_at), some, &mut |it| queue.stamps.of(it))?;
+            self.offer_stamped(now, origin, (Some(logged_at), taken_under(batch)), some, &mut |it| {
+                queue.stamps.of(it)
+            })?;
         }
         let added = (self.log.tip().mark.count - before) as usize;
         let facts = &self.log.tip().facts;

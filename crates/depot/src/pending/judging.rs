@@ -180,8 +180,8 @@ impl<L: Log> Depot<L> {
     ) -> Result<Vec<bool>, IntakeError> {
         let mut are_judged = Vec::with_capacity(readings.len());
         for some in readings.chunks(AT_ONCE) {
-            let receipt =
-                self.offer_stamped(now, origin, None, some, &mut |it| stamps.get(&(it.sensor, it.time)).copied())?;
+            let receipt = self
+                .offer_stamped(now, origin, (None, None), some, &mut |it| stamps.get(&(it.sensor, it.time)).copied())?;
             // No report can end inside a log time, and each of these may be in windows of its own.
             self.sealed = self.sealed.max(receipt.logged_at.unwrap_or(-1));
             let first = are_judged.len();

@@ -1,6 +1,6 @@
 //! Plans in which a disk that has not heard of a relabel has excursions under the old labels.
 
-use tiertrack_query::{Batch, Heard, Log, Millis, Profile, Reading, Record, Time};
+use tiertrack_query::{Batch, Heard, Log, Millis, Profile, Reading, Record, Time, Version};
 use tiertrack_root::{Change, Command};
 
 use super::calm;
@@ -748,20 +748,39 @@ fn a_restore_from_a_vault_keeps_a_relabels_cut_before_an_old_images_cold_reading
     assert_eq!(listed(&world), before, "a restore has moved the relabel's cut");
 }
 
-/// The changes are of another sensor, so `record` prints the fleet that the archive has. The oracle holds that to be the one in its facts.
-#[test]
-#[should_panic(expected = "the archive names another fleet than the receipt")]
-fn known_issue_an_old_images_reading_is_archived_under_another_fleet_than_its_receipts() {
-    let mut world = hushed(Plan { has_archive: true, ..plan() });
+/// The fleet that the archive gives for each of the second depot's readings that is dated from `since`.
+fn fleets_of_readings(world: &World, since: Time) -> Vec<Version> {
+    let (log, mut fleets) = (world.sites[1].log(), Vec::new());
+    let mut visit = |_, batch: &Batch| {
+        let said = batch
+            .others
+            .iter()
+            .find_map(|it| if let Record::TakenUnder { fleet, .. } = it { Some(*fleet) } else { None });
+        let fleet = said.or(log.tip().facts.fleet_at(batch.logged_at));
+        fleets.extend(batch.counted().filter(|it| it.time >= since).filter_map(|_| fleet));
+        std::ops::ControlFlow::Continue(())
+    };
+    log.batches(-1, Time::MAX, &mut visit).unwrap();
+    fleets
+}
+
+/// Returns the time of a reading that an image took, after two changes of another sensor that it had not heard of.
+fn take_a_reading_as_an_old_image(world: &mut World) -> Time {
     let another = (Action::Relabel { depot: 1, sensor: 1 }, 20_000);
-    play(&mut world, &[(MEND, 10_000), (BACKUP, 0), another, another]);
-    read(&mut world, 0, COLD, 10_000);
-    play(&mut world, &[(CUT, 0), (RESTORE, 0), (START, 5000)]);
+    play(world, &[(MEND, 10_000), (BACKUP, 0), another, another]);
+    read(world, 0, COLD, 10_000);
+    play(world, &[(CUT, 0), (RESTORE, 0), (START, 5000)]);
     let batch = [Reading { sensor: 0, time: EPOCH + world.now, value: COLD }];
-    let receipt = world.send_to(Node::Depot(1), &batch).unwrap().unwrap();
+    assert_eq!(world.send_to(Node::Depot(1), &batch).unwrap().unwrap().fleet, 0);
+    batch[0].time
+}
+
+#[test]
+fn an_old_images_reading_keeps_the_fleet_of_its_receipt() {
+    let mut world = hushed(Plan { has_archive: true, ..plan() });
+    let since = take_a_reading_as_an_old_image(&mut world);
     play(&mut world, &[(MEND, 60_000)]);
+    read(&mut world, 0, COLD, 10_000);
+    assert_eq!(fleets_of_readings(&world, since), [0, 2]);
     come_to_rest(&mut world).unwrap();
-    let counted = world.oracle.truths[1].facts.iter().find(|it| it.logged.reading == batch[0]).unwrap().logged;
-    assert!(world.shown.0.sources[1].archived_to >= Some(counted.logged_at));
-    assert_eq!(counted.fleet, receipt.fleet, "the archive names another fleet than the receipt");
 }

@@ -48,6 +48,7 @@ pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Re
         };
         if logged {
             let life = archive.fleet_history(|name| name == sensor).await?.remove(&sensor);
+            let life = life.unwrap_or_else(|| tiertrack_archive::Life::unknown(&sensor));
             writeln!(out, "time,value,depot,logged_at,fleet")?;
             let (mut rows, mut depot) = (pin!(selection.rows(&sensor)), (Arc::from(""), String::new()));
             while let Some(rows) = rows.try_next().await? {
@@ -59,8 +60,7 @@ pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Re
                     write!(out, ",{},", depot.1)?;
                     row.logged_at.map_or(Ok(()), |time| write!(out, "{}", Rfc3339(time)))?;
                     write!(out, ",")?;
-                    let fleet = life.as_ref().map_or(row.fleet, |life| life.fleet_of(&row));
-                    fleet.map_or(Ok(()), |fleet| write!(out, "{fleet}"))?;
+                    life.fleet_of(&row).map_or(Ok(()), |fleet| write!(out, "{fleet}"))?;
                     writeln!(out)?;
                 }
             }
