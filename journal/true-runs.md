@@ -69,3 +69,34 @@ Readings in order cause the same events as before, unless a value that stood is 
 - Telling again only of the starts in a step was not enough. A spell that turns beside a gap also moves the explanations of earlier starts, so those ranges wait, and are told again too.
 - An outside test raised a rule's `for` while a false run was listed. The true run was too short for the new rule to tell of, so the old excursion was never corrected. Under a rule that was put later, a restatement now has its short runs too.
 - Passing readings on newest first lists no false run even for a moment.
+
+## What the kept plans showed
+
+Seven plans were left. We looked for one state that they shared, and found none. Three were of two readers that had seen different logs, and did not keep that fact.
+
+| Plan | Cause | Cure |
+|---|---|---|
+| 5006026 | A look back gave up a gap, and nothing remembered that. So did a late reading's stretch | The depot **owes a recheck**: see below |
+| 3008986 | A depot's list read a spell's end while its log had a gap, sooner than the reports did. The same end then changed nothing there, so the list did not count as ahead, and took the roots' older word | Any news of a spell puts a stay ahead |
+| 1728 | A preview takes it that a run may precede it. So a sensor's very first reading "cut" that run, and a later session told of the cut again, when the true run had that start | A first reading shows that there is no run to find |
+| 6100820 | An old image's part of a run was joined to the part that a relabel had cut, and the cut stayed. Its warm readings were then in no excursion | The cut moves to the end of what is joined |
+| 6100724 | It was the first bug, which restatements removed. Under 4 timings of 300 the judge then missed that a run was resumed, since restored roots were covered past the retirement in one step | The judge goes by every report |
+| 930403 | The judge placed a rule's end a minute late. A hub had joined the reports of a disk and of its damaged self, which logs no reset | The judge follows both |
+
+### An owed recheck
+
+Each step and look back names the stays that a gap stopped. The depot saves that in its note before the report leaves, seeks the gap for a week, and then logs a `Recheck`. So the correction is in the log like any other, and needs no new event.
+
+| Option | Why not |
+|---|---|
+| A look back does not end while a hub may hold the gap | The cursor would keep the fact for nothing. But every newer `for` query would wait for a dead hub, and late readings would still need a cure |
+| Recheck at every fill, and remember nothing | A rebuilt depot would restate each long run for each piece of its week. A gap that has expired would never be sought |
+| Go by the cursor's `hole` | It lacks a gap that was only slow to come, and does not say which readings met it |
+
+The judge used to excuse for good any run of a stay that had once lacked log, and only if no holder was up at the very moment of asking. It now gives a holder the usual 30 s to come within reach,
+excuses only the runs that are no newer than the gap, counts each excuse that it needs, and allows none at rest once the log is in reach.
+
+### A move or an edit of `when` in mid-backlog
+
+The excursion that the backlog had paused in keeps its false length. We left that, since it is what the promises say: a version of a rule is judged over what was logged while it was in force, and runs go by stay.
+To correct it, a depot would have to follow every ended rule for good, and a new depot would have to know the old one's readings. The rest of the backlog is listed and pages, which two cases pin, and the guide warns of it.

@@ -22,7 +22,7 @@ use super::rebase::replayable;
 use super::{Depot, IntakeError};
 
 /// What hubs keep. With no archive, a depot that waited for a miss would by then be too late to become the last copy.
-const REFILLED: Millis = 7 * 86_400_000;
+pub(super) const REFILLED: Millis = 7 * 86_400_000;
 /// In case a copy has come back with no word of it. A try costs the link about 2 KB.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(300);
 /// What the disk did not take is fetched again once it has room, but no sooner than this.

@@ -197,6 +197,7 @@ fn work(look_back: &mut LookBack, log: &dyn Log, session: &mut Session, pace: Pa
     }
     let Some((evaluator, events)) = look_back.hand_over(log, &session.evaluator, &layout)? else { return Ok(false) };
     session.look_back_for = layout.first_to_look_back_for(*look_back.versions().end());
+    session.unread.extend(look_back.unread(&log.gaps()));
     (session.evaluator, session.preview) = (evaluator, None);
     session.found.extend(events);
     Ok(true)

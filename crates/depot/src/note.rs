@@ -12,6 +12,7 @@ use tiertrack_query::{Facts, FormerWait, Layout, Log, LogNumbers, Time};
 
 use super::former_profiles::waits_to_note;
 use super::numbering::Numbering;
+use super::recheck::OwedRechecks;
 use super::{Depot, hearing};
 
 const NOTE_VERSION: u8 = 10;
@@ -36,6 +37,8 @@ pub struct SavedConfig {
     pub(super) former_waits: Vec<FormerWait>,
     /// The readings that were pending by this log time have been discarded. The config may be one that would let them count.
     pub(super) written_off_to: Option<Time>,
+    #[serde(default)]
+    pub(super) rechecks: OwedRechecks,
 }
 
 impl SavedConfig {
@@ -104,6 +107,7 @@ impl<L: Log> Depot<L> {
             edition: self.trust.edition,
             former_waits: waits_to_note(self.former_waits(), &self.numbering, &numbering, self.sealed),
             written_off_to: self.judging.written_off_to(),
+            rechecks: self.rechecks.clone(),
         };
         if self.note.as_ref() != Some(&note) {
             self.write_or_keep(&note)?;
@@ -160,6 +164,7 @@ mod tests {
             config: config(&catalog),
             former_waits: Vec::new(),
             written_off_to: None,
+            rechecks: Default::default(),
             restore_id,
             inherited,
             calendar,

@@ -96,6 +96,7 @@ impl<L: Log> Depot<L> {
         }
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
         self.note_unexplained(&report.excursions);
+        self.owe_rechecks(now)?;
         self.begin_rest(now.mono);
         self.fault = None;
         report.lost = lost_between(&self.log.tip().facts, from.time, report.cursor.time);

@@ -2,7 +2,8 @@
 //!
 //! The evaluator reads as far as it can, and says which gaps stopped it. **A step that has met one is not reported until that has been
 //! fetched, or given up.** It is given up once nobody in reach has it, or once it has held a page up for too long. A run then keeps the
-//! bounds that were listed, and a start that no spell is known to explain pages. That start is explained again when the log has come.
+//! bounds that were listed, and a start that no spell is known to explain pages. When the log has come, that run is
+//! [rechecked](super::recheck), and that start is explained again.
 
 use std::io;
 
@@ -56,7 +57,7 @@ impl Patience {
             true => explain(log, (layout, &numbering.relabels), (after, to), &[])?,
             false => Vec::new(),
         };
-        let for_run = self.for_runs.iter().rfind(|gap| step.gaps.contains(&gap.to));
+        let for_run = self.for_runs.iter().rfind(|gap| step.gaps.iter().any(|it| it.gap.to == gap.to));
         let hides_a_spell = |gap: &&Gap| step.excursions.iter().chain(&turns).any(|it| may_explain(layout, **gap, it));
         Ok(for_run.or_else(|| self.for_spells.iter().rfind(hides_a_spell)).copied())
     }

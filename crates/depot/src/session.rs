@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tiertrack_query::{
     Allowance, Evaluator, ExcursionEvent, Facts, Gap, Log, LookBack, MeasureNo, Millis, OpenCache, Preview, Stage,
-    Step, Time, Version, as_repeatable, explain, explain_again, marked, restated_afresh,
+    Step, Time, Unread, Version, as_repeatable, explain, explain_again, marked, restated_afresh,
 };
 
 use super::archive::Archiver;
@@ -51,6 +51,8 @@ pub(super) struct Session {
     pub look_back_for: Option<Version>,
     /// What looking back has found since the last report.
     pub found: Vec<ExcursionEvent>,
+    /// What that, and the last step, have done without.
+    pub unread: Vec<Unread>,
     /// A look back that an earlier session began has been dropped, or found to serve this one.
     pub has_looked_back: bool,
     /// Of the rules that it has yet to look back for.
@@ -120,6 +122,7 @@ impl Session {
             cursor,
             look_back_for: layout.first_to_look_back_for(cursor.looked_back()),
             found: Vec::new(),
+            unread: Vec::new(),
             has_looked_back: false,
             preview: None,
             former_ids: None,
@@ -419,6 +422,7 @@ impl Session {
             (self.evaluator, self.staged_through) = unmoved;
             return Ok(Err(gap));
         }
+        self.unread.extend(step.gaps);
         for (key, span) in step.entries {
             merge_into(&mut entries, key, measures[key.id as usize].rule, span);
         }

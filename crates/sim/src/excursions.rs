@@ -106,6 +106,8 @@ pub struct Scene<'a> {
     pub truths: &'a [DepotTruth],
     /// Bits by depot: those that have left the fleet, and are no longer waited for.
     pub released: u64,
+    /// Likewise, those that have had time to read again all of their logs that was once out of reach.
+    pub regained: u64,
     /// Every depot must have heard of every rule by now.
     pub is_at_rest: bool,
 }
@@ -350,6 +352,16 @@ impl Ruling {
         trail.covered_to = truth.covered_to;
         (self.since, self.until) = (trail.since.or(self.shown_since), trail.until);
         Ok(())
+    }
+
+    /// What a depot logged up to then may have been out of this rule's reach, for a sensor. Nothing is read again for either once it has ended.
+    fn unread_to(&self, depot: usize, sensor: usize, scene: &Scene) -> Option<Time> {
+        let (entry, events) = (&scene.roster.depots[depot], &scene.truths[depot].events);
+        let mut stay =
+            (sensor..entry.sensors.len()).filter(|&no| entry.first_of_stay(no) == entry.first_of_stay(sensor));
+        let goes_on = self.ended.is_none() && stay.any(|no| entry.sensors[no].retired_in.is_none());
+        let is_regained = scene.regained >> depot & 1 == 1 && goes_on && scene.truths[depot].breaks.is_empty();
+        events.unread_to.filter(|_| !is_regained).map(|it| it.0)
     }
 
     /// The first number of a sensor's *spell*: the part of its stay in which the rule has read the same labels.

@@ -13,6 +13,12 @@ pub enum Gap {
     /// A depot was covered past what confirms an excursion, and had yet to read the part of it from before its rule:
     /// `known_issue_a_depot_that_is_slow_to_read_a_rules_for_is_covered_past_an_excursion_that_is_not_listed`
     ListedLate,
+    /// A run was listed in parts, or with only bounds, while log beside it was out of reach:
+    /// a limit that docs/excursions.md states, and that `a_run_that_was_listed_without_a_gap_is_corrected_when_that_has_come` shows
+    RunBesideUnreadLog,
+    /// An old image's readings went on with a run that a change of fleet had cut, and began another excursion:
+    /// a limit that docs/excursions.md states, and that `an_old_images_part_of_a_run_stays_listed_when_it_is_joined_to_a_cut_one` shows
+    RunResumedByOldImage,
     /// A current depot's `copied_to` trailed, because the hub with the second copy is far away or their link is poor:
     /// `known_issue_copied_to_trails_between_hubs_that_are_far_apart`
     CopiedToTrails,

@@ -6,13 +6,14 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::fetch::Awaited;
 use tiertrack_query::{Log, Mark, Millis, Time};
 use tiertrack_records::fetch::Ask;
 
 use super::clock::{Instant, NEVER};
+use super::excursions::Scene;
 use super::net::Host;
 use super::roster::Node;
 use super::truth::{Events, Written};
@@ -136,15 +137,34 @@ impl World {
         if may_wait && self.is_judged() && self.lacks_a_holder((node, depot), written(), 0)? {
             self.progress.interrupt(self.now, |other| other == depot);
         }
-        let Events { unreadable_to, filled_at, .. } = self.oracle.truths[depot].events;
-        if self.is_judged()
-            && (to > unreadable_to || to.and(filled_at).is_some())
-            && (self.site(node).log().full || self.may_have_a_hole(node, (0, to.unwrap_or(0)), 0)?)
-        {
+        let Events { unreadable_to, unread_to, filled_at, disk_faults, .. } = self.oracle.truths[depot].events;
+        let Some(to) = to.filter(|&to| self.is_judged() && (Some(to) > unreadable_to || filled_at.is_some())) else {
+            return Ok(());
+        };
+        let lacks = |within| anyhow::Ok(self.site(node).log().full || self.may_have_a_hole(node, (0, to), within)?);
+        if lacks(IN_REACH_AFTER)? {
+            let (is_unreadable, (was, disk)) = (lacks(0)?, unread_to.unwrap_or((to, disk_faults)));
             let events = &mut self.oracle.truths[depot].events;
-            (events.unreadable_to, events.filled_at) = (to.max(unreadable_to), None);
+            events.unreadable_to = unreadable_to.max(is_unreadable.then_some(to));
+            (events.unread_to, events.filled_at) = (Some((to.max(was), disk)), None);
         }
         Ok(())
+    }
+
+    /// Call at rest. A gap is no excuse for a depot's excursions once it is in reach again, unless the disk that did without it has gone.
+    pub fn check_gaps_are_read(&self) -> Result<()> {
+        let mut regained = 0;
+        for depot in self.oracle.roster.working_depots().filter(|_| self.is_judged()) {
+            let events = &self.oracle.truths[depot].events;
+            let on_this_disk = events.unread_to.filter(|it| it.1 == events.disk_faults && !events.was_cloned);
+            let is_back = |(to, _)| self.may_have_a_hole(Node::Depot(depot), (0, to), 0).map(|may| !may);
+            regained |= u64::from(on_this_disk.map_or(Ok(false), is_back)?) << depot;
+        }
+        if regained == 0 {
+            return Ok(());
+        }
+        let scene = Scene { regained, ..self.oracle.scene(self.now, &self.control.state, true) };
+        self.oracle.excursions.clone().check(&self.control.state, &scene).context("though its log is in reach again")
     }
 
     /// "A node that lacks a fact which another node may hold waits for that node." That excuses a depot only while the plan does hide one of
@@ -185,7 +205,7 @@ impl World {
         }
         if let Node::Depot(depot) = node {
             let (events, gaps) = (&mut self.oracle.truths[depot].events, self.sites[depot].log().gaps());
-            if !events.was_cloned && gaps.iter().all(|gap| Some(gap.after) >= events.unreadable_to) {
+            if !events.was_cloned && gaps.iter().all(|gap| Some(gap.after) >= events.unread_to.map(|it| it.0)) {
                 events.filled_at.get_or_insert(cursor.time);
             }
         }

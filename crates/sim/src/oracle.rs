@@ -220,15 +220,21 @@ impl Oracle {
 
     /// Call after [`Oracle::check`].
     pub fn check_excursions(&mut self, now: Instant, state: &State, is_at_rest: bool) -> Result<()> {
+        let mut excursions = std::mem::take(&mut self.excursions);
+        let verdict = excursions.check(state, &self.scene(now, state, is_at_rest));
+        self.gaps.extend(&excursions.gaps);
+        self.excursions = excursions;
+        verdict
+    }
+
+    pub fn scene(&self, now: Instant, state: &State, is_at_rest: bool) -> excursions::Scene<'_> {
         let Oracle { at_roots: roster, truths, released, .. } = self;
         let truths = &truths[..roster.depots.len()];
         // One that has turned up is listed as retired while it hands over, but its runs go on as far as its log does.
         let hands_over =
             |&depot: &usize| *released >> depot & 1 == 1 && state.is_in_arrears(depot as DepotId) && !is_at_rest;
         let released = (0..truths.len()).filter(hands_over).fold(*released, |bits, depot| bits & !(1 << depot));
-        self.excursions.check(state, &excursions::Scene { now, roster, truths, released, is_at_rest })?;
-        self.gaps.extend(&self.excursions.gaps);
-        Ok(())
+        excursions::Scene { now, roster, truths, released, regained: 0, is_at_rest }
     }
 
     /// Promise 4, both by the times that are shown and by the time that has really passed.

@@ -199,7 +199,8 @@ fn check_rest(world: &mut World) -> Result<()> {
     world.check_pages()?;
     world.check_alarms()?;
     world.control.state.audit_allowances(true).map_err(|why| anyhow!("allowance has leaked: {why}"))?;
-    world.check_all_copied()
+    world.check_all_copied()?;
+    world.check_gaps_are_read()
 }
 
 /// An outcome that some fault is there to cause, and that a long run never met.

@@ -70,6 +70,8 @@ pub struct Events {
     pub trimmed_to: Option<Time>,
     /// The same, of what it may have been unable to fetch again.
     pub unreadable_to: Option<Time>,
+    /// The same, if a holder that has only just come back is not yet in reach. With the first of its disks to lack any.
+    pub unread_to: Option<(Time, usize)>,
     /// The log time from which it has had all of that again.
     pub filled_at: Option<Time>,
     /// Of the last reading that its present disk has acknowledged.
@@ -185,11 +187,13 @@ impl DepotTruth {
     pub fn end_of(&self, rule: RuleTerms, from: Time, earlier: usize) -> Time {
         // The later ones may be those of a new disk, which went on from the hub's cursor.
         let reset_at = self.reports().iter().rfind(|it| it.disk == self.speaker).and_then(|it| it.cursor.reset_at);
+        // A disk that is damaged to its end logs no reset, and goes on from the last one's cursor all the same.
+        let went_on_from = self.reports().iter().find(|it| it.disk == self.speaker).and_then(|it| it.from);
         let own = self
             .reports()
             .iter()
             .skip(earlier.max(self.events.reports_restored))
-            .filter(|it| it.disk == self.speaker || Some(it.cursor.time) <= reset_at)
+            .filter(|it| it.disk == self.speaker || Some(it.cursor.time) <= reset_at.max(went_on_from))
             .map(|it| it.cursor);
         // Restored roots may give it the rule again, after a report that was meant for the old ones.
         let under_it =

@@ -254,7 +254,11 @@ impl Record {
                     let mut extent = self.0[&key].extent;
                     extent.explain(stage);
                     has_changed |= extent != self.0[&key].extent;
-                    self.0.entry(key).and_modify(|it| it.reshape(at, extent));
+                    self.0.entry(key).and_modify(|it| {
+                        it.reshape(at, extent);
+                        // It is news to the roots even if this list has it already, as it may from a time when the log had a gap.
+                        it.reshaped_at = it.reshaped_at.max(at);
+                    });
                 }
                 // The roots hear of that only if it is in the report that ends the run.
                 return has_changed && depot.ends_of(rule, sensor).into_iter().flatten().any(|end| end < at);

@@ -82,6 +82,10 @@ impl Chains {
         blind_to.map_or(reading.logged_at, |&to| to.max(reading.logged_at))
     }
 
+    pub fn floor(&self) -> Floor {
+        self.floor
+    }
+
     pub fn is_done(&self) -> bool {
         self.to.is_none()
     }

@@ -29,6 +29,7 @@ use smallvec::SmallVec;
 
 pub use self::extent::{Extent, Withdrawal};
 pub use self::follower::Follower;
+pub use self::late::Unread;
 pub use self::preview::Preview;
 pub use self::restatement::{Candidate, News, Placed, Proof, Restatement, Standing};
 pub use self::retelling::{as_repeatable, restated_afresh};
@@ -223,6 +224,7 @@ pub struct Events {
     history: BTreeSet<(SensorNo, Time)>,
     /// The log time of the last [`Record::History`].
     history_at: Option<Time>,
+    pub(super) unread: BTreeSet<Unread>,
 }
 
 /// Adds an event of this `mark` for each rule, sensor and log time at which an event `has_it`.
@@ -540,7 +542,8 @@ impl Track {
         if !self.follows(sensor) {
             return self.end(monitor, reading.logged_at, Stage::Cut(reading.time), events);
         } else if previous.is_none() {
-            // The sensor starts afresh, so nothing is known of its run after the last reading in it.
+            // The sensor starts afresh, so nothing is known of its run after the last reading in it. Nor has a look back any to find.
+            self.lacks_start = false;
             self.end(
                 monitor,
                 reading.logged_at,

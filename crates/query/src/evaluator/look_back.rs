@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 use super::excursions::RunSearch;
 use super::latest::LatestSearch;
-use super::{Evaluator, Events, ExcursionEvent, ExcursionFinder, Plan, Windows};
-use crate::{Floor, Layout, Log, Measure, Monitor, RuleId, Time, Version};
+use super::{Evaluator, Events, ExcursionEvent, ExcursionFinder, Plan, Unread, Windows};
+use crate::{Floor, Gap, Layout, Log, Measure, Monitor, RuleId, Time, Version};
 
 impl Layout {
     /// The version of its first rule or `for` query after `looked_back`.
@@ -96,6 +96,11 @@ impl LookBack {
     /// Whether it has read far enough for a [`Preview`](super::Preview) to miss no excursion.
     pub fn has_decided(&self) -> bool {
         self.run_search.has_decided()
+    }
+
+    /// What it has done without, given the log's gaps. Call once it has been [handed over](LookBack::hand_over).
+    pub fn unread(&self, gaps: &[Gap]) -> BTreeSet<Unread> {
+        self.run_search.unread(gaps).chain(self.events.unread.iter().copied()).collect()
     }
 
     /// Whether it has nothing to do until the depot's evaluator is past `time`.

@@ -28,8 +28,9 @@ pub use self::chains::STRETCH;
 use self::chains::last_late;
 pub use self::excursions::{
     CHECKPOINT, Candidate, Events, ExcursionEvent, ExcursionFinder, Extent, Extremes, Follower, FoundRun, News, Placed,
-    Preview, Proof as RunProof, Restatement, RuleTrial, RunEnd, RunFinder, SilentRun, Stage, Standing, Withdrawal,
-    as_repeatable, explain, explain_again, explained_with, has_mark, lag_of, lasted_to, marked, restated_afresh,
+    Preview, Proof as RunProof, Restatement, RuleTrial, RunEnd, RunFinder, SilentRun, Stage, Standing, Unread,
+    Withdrawal, as_repeatable, explain, explain_again, explained_with, has_mark, lag_of, lasted_to, marked,
+    restated_afresh,
 };
 pub use self::fill::{FillPass, Portion};
 use self::latest::{Latest, admitted};
@@ -72,8 +73,7 @@ pub struct Step {
     /// time is at or past its end.
     pub entries: Spans<MeasureNo>,
     pub excursions: Vec<ExcursionEvent>,
-    /// The log time at the end of each gap that a run was followed into. The events may be others once that is filled.
-    pub gaps: BTreeSet<Time>,
+    pub gaps: BTreeSet<Unread>,
 }
 
 impl Evaluator {
@@ -274,13 +274,12 @@ impl Evaluator {
                 }
                 finder.take_late((*sensor, &series), changed, &mut events)?;
                 read += series.searches.get();
-                step.gaps.extend(series.gaps.take());
             }
             *time = reached;
         }
         windows.end(plan, *time, &mut step.entries);
         finder.finish(*time, &mut events);
-        Ok(Step { excursions: events.into_list(), ..step })
+        Ok(Step { gaps: std::mem::take(&mut events.unread), excursions: events.into_list(), ..step })
     }
 
     /// Exact values over `latest` and over windows that have not ended, leaving out of `latest` the sensors retired by

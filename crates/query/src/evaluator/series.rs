@@ -7,7 +7,8 @@ use std::ops::{ControlFlow, Deref, Range};
 
 use super::latest::admitted;
 use crate::{
-    Floor, Log, Logged, Predicate, Reading, Record, RecordVisitor, Relabels, Replayed, Sample, SensorNo, Time, gap_in,
+    Floor, Gap, Log, Logged, Predicate, Reading, Record, RecordVisitor, Relabels, Replayed, Sample, SensorNo, Time,
+    gap_in,
 };
 
 /// A reading, and the number that it was logged under.
@@ -41,8 +42,8 @@ pub(super) struct Series<'a> {
     stay: &'a [SensorNo],
     pub(super) logged_by: Time,
     pub(super) searches: Cell<u64>,
-    /// The log time at the end of each gap that has stopped one.
-    pub(super) gaps: RefCell<BTreeSet<Time>>,
+    /// Each that has stopped one.
+    pub(super) gaps: RefCell<BTreeSet<Gap>>,
 }
 
 impl<'a> Series<'a> {
@@ -62,7 +63,7 @@ impl<'a> Series<'a> {
 
     fn note(&self, found: io::Result<Option<Numbered>>) -> io::Result<Option<Numbered>> {
         self.searches.update(|count| count + 1);
-        found.inspect_err(|error| self.gaps.borrow_mut().extend(gap_in(error, self.log).map(|gap| gap.to)))
+        found.inspect_err(|error| self.gaps.borrow_mut().extend(gap_in(error, self.log)))
     }
 }
 

@@ -80,6 +80,7 @@ mod strays;
 mod survivors;
 mod totals;
 mod traces;
+mod true_runs;
 mod unkept_notes;
 mod unlisted_runs;
 mod unsettled;

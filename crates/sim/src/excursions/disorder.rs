@@ -11,6 +11,7 @@ use tiertrack_query::{Extent, Reading, Time};
 
 use super::Rule;
 use crate::clock::{DAY, Instant};
+use crate::gap::Gap;
 use crate::roster::Sensor;
 use crate::truth::{Fact, Logged};
 
@@ -43,8 +44,8 @@ pub struct Runs<'a> {
     pub is_over: bool,
     /// What was logged up to then may have been out of the depot's reach.
     pub gone_to: Option<Time>,
-    /// An old image's readings were logged under a number whose retirement had been shown, and had cut its run. They begin another.
-    pub was_resumed: bool,
+    /// The places of an old image's readings under a number whose retirement had been shown, and had cut its run. They begin another.
+    pub resumed: &'a [usize],
 }
 
 /// No excursion has gone, and each has the reading of its id, or is withdrawn to that.
@@ -116,9 +117,30 @@ impl Runs<'_> {
         self.facts.iter().map(|it| it.1.logged.reading).collect()
     }
 
+    /// As [`Runs::check`], and returns the excuse that it has needed, if any.
+    pub fn check_with_excuses(
+        &self,
+        listed: &Listing,
+        before: &Listing,
+        twins: &[Shown],
+        (heirs, unended): (Heirs, &Runs),
+    ) -> Result<Option<Gap>> {
+        let check = |gone_to, resumed| {
+            let [own, unended] = [self, unended].map(|it| Runs { gone_to, resumed, facts: it.facts.clone(), ..*it });
+            own.check(listed, before, twins, (heirs, &unended))
+        };
+        if check(None, &[]).is_ok() {
+            Ok(None)
+        } else if check(None, self.resumed).is_ok() {
+            Ok(Some(Gap::RunResumedByOldImage))
+        } else {
+            check(self.gone_to, self.resumed).map(|()| Some(Gap::RunBesideUnreadLog))
+        }
+    }
+
     /// `listed` are this stay's under this rule, of which `before` were there at the last check. `twins` are under other rules of its name.
     /// `unended` also has the readings that were logged after the rule's end.
-    pub fn check(
+    fn check(
         &self,
         listed: &Listing,
         before: &Listing,
@@ -135,11 +157,14 @@ impl Runs<'_> {
             let (first, last) = (readings[run.start].time, readings[run.end - 1].time);
             let is_one = uncut.iter().filter(|it| it.overlaps(first, last + 1)).count() <= 1;
             let own = listed.iter().filter(|(id, it)| it.withdrawn.is_none() && (first..=last).contains(&id.1));
+            let mut parts = Vec::from_iter(own.map(|it| it.1));
+            parts.sort_by_key(|it| it.start);
+            let are_apart = parts.windows(2).all(|pair| pair[0].ends_by(pair[1].start));
             ensure!(
-                is_one && (own.count() <= 1 || self.may_be_in_parts()),
+                is_one && (parts.len() <= 1 || are_apart && self.may_be_in_parts(run)),
                 "a true run is listed twice: from {first} to {last}, among {listed:?}"
             );
-            let is_listed = listed.values().chain(twins).any(|it| match is_overtaken || self.may_be_in_parts() {
+            let is_listed = listed.values().chain(twins).any(|it| match is_overtaken || self.may_be_in_parts(run) {
                 true => {
                     it.start <= last
                         && (first <= it.start || first < it.limit())
@@ -185,12 +210,13 @@ impl Runs<'_> {
         Ok(())
     }
 
-    fn may_be_in_parts(&self) -> bool {
-        self.was_resumed || self.has_a_gap()
+    fn may_be_in_parts(&self, run: &Range<usize>) -> bool {
+        self.facts[run.clone()].iter().any(|it| self.resumed.contains(&it.0)) || self.touches_a_gap(run)
     }
 
-    fn has_a_gap(&self) -> bool {
-        self.facts.iter().any(|it| Some(it.1.logged.logged_at) <= self.gone_to)
+    /// A gap hides which readings are the neighbours of any that is no newer than its own. It takes the two before a run to show where that begins.
+    fn touches_a_gap(&self, run: &Range<usize>) -> bool {
+        self.facts[run.start.saturating_sub(2)..].iter().any(|it| Some(it.1.logged.logged_at) <= self.gone_to)
     }
 
     /// The time of the reading that ends a run, unless that is under other labels which the rule reads.
@@ -225,11 +251,11 @@ impl Runs<'_> {
         let is_within = own.iter().any(|it| it.time == shown.start)
             && shown.end.is_none_or(|end| shown.is_cut || Some(end) == self.end_of(&run));
         let are_extremes_right = match shown.end.filter(|_| !shown.is_cut) {
-            _ if shown.has_only_bounds => self.has_a_gap(),
-            Some(_) if !self.has_a_gap() => (values().min(), values().max()) == (Some(min), Some(max)),
+            _ if shown.has_only_bounds => self.touches_a_gap(&run),
+            Some(_) if !self.touches_a_gap(&run) => (values().min(), values().max()) == (Some(min), Some(max)),
             _ => [min, max].iter().all(|value| values().any(|it| it == *value)),
         };
-        if !(self.has_bounds_of(shown, &run) || self.may_be_in_parts() && is_within) {
+        if !(self.has_bounds_of(shown, &run) || self.may_be_in_parts(&run) && is_within) {
             Err("an excursion begins or ends wrongly")
         } else if is_own_rule && lasts_to - own[0].time < self.rule.held_for && !shown.has_only_bounds {
             Err("an excursion is too short")
@@ -320,7 +346,7 @@ mod tests {
             ended_at: None,
             is_over,
             gone_to: None,
-            was_resumed: false,
+            resumed: &[],
         };
         let verdict = runs.check(&listed, &Listing::new(), &[], (Heirs::default(), &runs));
         verdict.err().map(|error| error.to_string().split(':').next().unwrap().to_owned())

@@ -27,7 +27,7 @@ impl Ruling {
             return self.judge_preview(depot, (listed, twins), scene, gaps);
         }
         let all = listed.len();
-        let disordered = self.judge_disorder(depot, &mut listed, (twins, heirs), scene, tally)?;
+        let disordered = self.judge_disorder(depot, &mut listed, (twins, heirs), scene, gaps)?;
         tally[3] += (all - listed.len()) as u64;
 
         let by_spell = |(sensor, start)| (self.spell_of(entry, sensor), start);
@@ -97,18 +97,19 @@ impl Ruling {
         listed: &mut Listing,
         (twins, heirs): (&Twins, Heirs),
         scene: &Scene,
-        tally: &mut [u64; 4],
+        gaps: &mut Gaps,
     ) -> Result<Vec<(usize, usize)>> {
         let (truth, entry) = (&scene.truths[depot], &scene.roster.depots[depot]);
         // By stay, where its last number was retired, if that was before the rule began.
         let over_at = |sensor: &Sensor| sensor.retired_in.and_then(|_| self.retired_before_it_began(sensor, truth));
         let sensors = entry.sensors.iter().enumerate();
         let over_at = BTreeMap::from_iter(sensors.map(|(no, sensor)| (entry.first_of_stay(no), over_at(sensor))));
+        let unread_to = Vec::from_iter(truth.stays.iter().map(|it| self.unread_to(depot, it.first_number, scene)));
         let trail = &mut self.trails[depot];
         trail.listings.resize_with(truth.stays.len(), Default::default);
         let is_promised = trail.heard_at.is_some() && !trail.was_left_out;
         let mut disordered = Vec::new();
-        for (stay, (before, checked)) in truth.stays.iter().zip(&mut trail.listings) {
+        for ((stay, gone_to), (before, checked)) in truth.stays.iter().zip(unread_to).zip(&mut trail.listings) {
             let is_its = |&(sensor, start): &(usize, Time)| {
                 entry.first_of_stay(sensor) == stay.first_number
                     && stay.by_time.binary_search_by_key(&start, |&it| truth.facts[it].logged.reading.time).is_ok()
@@ -137,16 +138,19 @@ impl Ruling {
                     let facts = all.iter().copied().filter(|it| is_under_it(it.1)).collect();
                     let since = if is_promised { self.since.max(over_at[&stay.first_number]) } else { Some(Time::MAX) };
                     let ended_at = trail.end.map(|end| end.surely_at());
-                    let was_resumed = all.iter().any(|(_, Fact { logged, .. })| {
+                    // An old image's readings were logged under a number whose retirement another disk had shown.
+                    let is_resumed = |Fact { logged, .. }: &Fact| {
                         let retired_in = entry.sensors[usize::from(logged.reading.sensor)].retired_in;
-                        retired_in.is_some_and(|version| version <= truth.version_at(logged.logged_at - 1))
-                    });
-                    tally[2] += if was_resumed { own.len() as u64 } else { 0 };
-                    let (rule, sensors, gone_to) = (&self.rule, &entry.sensors[..], truth.events.unreadable_to);
-                    let runs = Runs { rule, sensors, facts, since, ended_at, is_over, gone_to, was_resumed };
+                        let shown = retired_in.and_then(|it| truth.reports().iter().find(|own| own.cursor.fleet >= it));
+                        shown.is_some_and(|it| it.cursor.time < logged.logged_at)
+                    };
+                    let resumed = Vec::from_iter(all.iter().filter(|it| is_resumed(it.1)).map(|it| it.0));
+                    let (rule, sensors) = (&self.rule, &entry.sensors[..]);
+                    let runs = Runs { rule, sensors, facts, since, ended_at, is_over, gone_to, resumed: &resumed };
                     let twins = twins.range((stay.first_number, 0)..=(stay.first_number, Time::MAX));
                     let twins = Vec::from_iter(twins.flat_map(|it| it.1).copied());
-                    runs.check(&own, before, &twins, (heirs, &Runs { facts: all, ..runs }))?;
+                    let unended = Runs { facts: all, ..runs };
+                    gaps.extend(runs.check_with_excuses(&own, before, &twins, (heirs, &unended))?);
                 }
             }
             *before = own;
@@ -171,8 +175,9 @@ impl Ruling {
             return Ok(());
         }
         // A new rule looks back only as far as the log can be had.
-        let unreadable_to =
-            truth.events.unreadable_to.filter(|_| truth.events.filled_at.is_none_or(|at| Some(at) > self.since));
+        let unreadable_to = self
+            .unread_to(depot, sensor, scene)
+            .filter(|_| truth.events.filled_at.is_none_or(|at| Some(at) > self.since));
         let is_trimmed = self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(unreadable_to);
         // Nor need it look back for more than a day.
         let last_before = run.readings.iter().rfind(|it| Some(it.logged_at) <= self.since);

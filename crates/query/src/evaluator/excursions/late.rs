@@ -8,7 +8,16 @@ use std::io;
 use super::stretch::Reader;
 use super::{Events, ExcursionFinder, Extremes, Proof, Run, RunEnd, Stage, Track};
 use crate::evaluator::series::{Changed, Numbered, Series};
-use crate::{Monitor, SensorNo, Time, is_gone};
+use crate::{Gap, Monitor, SensorNo, Time, is_gone};
+
+/// A gap in the log has stopped the reading of a sensor's runs. They may be others once that is filled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Unread {
+    pub gap: Gap,
+    pub sensor: SensorNo,
+    /// The time of the earliest reading that was being read from.
+    pub from: Time,
+}
 
 impl ExcursionFinder {
     /// Call once all else that was logged at the series' log time has been added.
@@ -22,6 +31,9 @@ impl ExcursionFinder {
             let track = &mut self.tracks[place];
             track.take_late(&self.monitors[track.monitor], series, changed, events)?;
         }
+        let starts = changed.readings.keys().copied().take(1).chain(changed.rechecks.iter().map(|it| it.start));
+        let from = starts.min().unwrap_or(Time::MAX);
+        events.unread.extend(series.gaps.take().into_iter().map(|gap| Unread { gap, sensor, from }));
         Ok(())
     }
 }

@@ -146,10 +146,10 @@ impl Restatement {
             let holder =
                 (held[0]..held[1]).filter(|&at| may_hold(&candidates[at])).min_by_key(|&at| rank(&candidates[at]));
             let own = holder.map(|at| candidates[at]);
-            if let Some(cut) = own.map(|it| it.extent).filter(|it| it.is_cut && extent.is_cut && it.withdrawn.is_none())
-            {
-                // A change of fleet has cut it already, and sooner than the next reading does.
-                extent.end = extent.end.min(cut.end).max(Some(extent.start));
+            if extent.is_cut && own.is_some_and(|it| it.extent.is_cut) {
+                // A change of fleet has cut it already, and sooner than the next reading does. An old image's readings may follow that cut.
+                let reached = candidates[held[0]..held[1]].iter().map(|it| it.extent.limit()).max();
+                extent.end = extent.end.min(reached).max(Some(extent.start));
             }
             extent.is_imported = own.is_some_and(|it| it.extent.is_imported);
             let id = own.map_or((self.heading.rule, extent.start), |it| (it.rule, it.anchor));

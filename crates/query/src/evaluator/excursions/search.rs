@@ -2,9 +2,9 @@
 
 use std::io;
 
-use super::{ExcursionFinder, Extremes, Run, Track, last_checkpoint};
+use super::{ExcursionFinder, Extremes, Run, Track, Unread, last_checkpoint};
 use crate::evaluator::chains::{Chains, last_late};
-use crate::{Floor, LONGEST_FOR, Log, Logged, Monitor, Numbered, Relabels, Time, Tip, is_gone};
+use crate::{Floor, Gap, LONGEST_FOR, Log, Logged, Monitor, Numbered, Relabels, Time, Tip, is_gone};
 
 #[derive(Clone, Debug)]
 pub(in crate::evaluator) struct RunSearch {
@@ -91,6 +91,15 @@ impl RunSearch {
         let mut unfinished =
             self.finder.tracks.iter().zip(&self.progress).filter(|it| it.1.is_some_and(|it| !it.is_done));
         self.is_done() || !unfinished.any(|(track, _)| is_short(track))
+    }
+
+    /// What gaps have kept from it once it is done, and from a finder that goes on from there.
+    pub fn unread(&self, gaps: &[Gap]) -> impl Iterator<Item = Unread> {
+        let (start, floor) = (self.finder.time, self.chains.floor().logged_at);
+        gaps.iter().filter(move |gap| gap.to > floor).flat_map(move |&gap| {
+            let stopped = self.finder.tracks.iter().filter(move |it| it.has_met_gap || gap.to > start);
+            stopped.map(move |it| Unread { gap, sensor: it.sensor, from: start })
+        })
     }
 
     /// As [`Chains::follow`].
