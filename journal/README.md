@@ -172,6 +172,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Making a change cost what it touches](cost-follows-the-change.md)
 - [Editing a fleet by its difference](editing-by-difference.md)
 - [Founding a national fleet](founding-a-national-fleet.md)
+- [Where the time goes in the national fleet](where-the-time-goes.md)
 
 **Checking and tools**
 - [The tests pin bugs, and not timings](unpinned-timing.md)

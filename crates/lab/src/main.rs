@@ -28,6 +28,8 @@ enum Command {
     Watch(hosts::WatchArgs),
     /// Check a benchmark from its records.
     Check(hosts::CheckArgs),
+    /// Send the lab's load to depots that are running already, with no faults.
+    Feed(bench::feeding::Args),
     /// Count a month's bytes for depots of ten slow sensors with a `stale_after` of 5 minutes.
     Clinics(bench::quiet::Args),
     /// Measure Prometheus federation, or tiertrack in the same way.
@@ -50,6 +52,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Host(args) => hosts::host(args).map(|()| true)?,
         Command::Watch(args) => hosts::watch(args).map(|()| true)?,
         Command::Check(args) => hosts::check(args)?,
+        Command::Feed(args) => bench::feeding::run(args)?,
         Command::Clinics(args) => bench::quiet::run(args)?,
         Command::Federation(args) => tiertrack_lab::federation::run(args).map(|()| true)?,
         Command::Rehearse(args) => tiertrack_lab::traffic::rehearsal::run(args).map(|()| true)?,

@@ -15,6 +15,7 @@ mod evidence;
 pub(crate) mod excursions;
 mod feed;
 mod feeder;
+pub mod feeding;
 pub(crate) mod firewall;
 mod gates;
 pub(crate) mod gateway;
