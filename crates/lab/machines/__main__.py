@@ -17,7 +17,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--results", type=Path, default=Path(), help="where this machine writes what it measures")
     verbs = parser.add_subparsers(dest="verb", required=True)
 
-    def verb(name: str, purpose: str, is_timed: bool = False, **positional: type) -> argparse.ArgumentParser:
+    def verb(name: str, purpose: str, /, is_timed: bool = False, **positional: type) -> argparse.ArgumentParser:
         it = verbs.add_parser(name, help=purpose, description=purpose)
         for argument, kind in positional.items():
             it.add_argument(argument, type=kind)
@@ -82,6 +82,8 @@ def main() -> None:
             operate.relabel(machine, args.offset, args.at)
         case "screens":
             operate.open_screens(machine, args.national, args.of_depots, args.seconds)
+        case "judge" if not tap.sampled(machine, args.fed):
+            machine.note("none sampled")
         case "judge":
             records = (tap.record(machine, args.fed, kind) for kind in ("batches", "answers"))
             found = judge.judge(machine.work / "hosts" / args.fed / "fleet", *records)

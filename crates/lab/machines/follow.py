@@ -73,7 +73,7 @@ def keep_status(machine: Machine) -> None:
                     began, status = now(), json.load(machine.network.ask(root, "status", timeout=15))
                 except (OSError, ValueError):
                     continue
-                short = {key: value for key, value in status.items() if not isinstance(value, list | dict)}
+                short = {key: status[key] for key in ("root", "vault", "ingress_bytes_per_s", "held_rows")}
                 print(json.dumps(short | {"at": began, "took_ms": now() - began}), file=out)
                 time.sleep(STATUS_EVERY)
             time.sleep(1)
@@ -125,6 +125,7 @@ def await_calm(machine: Machine, patience: int) -> bool:
         troubled = [line["prompt_stale"] + line["quiet_stale"] + line["prompt_away"] for line in lines]
         is_calm = troubled[-CALM_FOR:] == [0] * CALM_FOR
         if is_calm or now() > began + patience * 1000:
-            print(*lines[:: max(1, len(lines) // 12)], sep="\n")
+            for line in lines[:: max(5, len(lines) // 12)]:
+                print(f"{(line['at'] - began) // 1000} s:", *(f"{key} {n}" for key, n in line.items() if key != "at"))
             machine.note("calm" if is_calm else "not calm", **(lines[-1] | {"at": now()} if lines else {}))
             return is_calm

@@ -71,7 +71,8 @@ class Process:
         for tid, task in alive.items():
             with contextlib.suppress(OSError):
                 if tid not in self.threads:
-                    self.threads[tid] = Thread(*(os.open(task / it, os.O_RDONLY) for it in ("stat", "schedstat")))
+                    stat, schedstat = (os.open(task / it, os.O_RDONLY) for it in ("stat", "schedstat"))
+                    self.threads[tid] = Thread(stat, schedstat)
                 added = self.threads[tid].added()
                 name = "main" if tid == self.folder.name else self.threads[tid].name
                 by_name[name] = [a + b for a, b in zip(by_name[name], added, strict=True)]
