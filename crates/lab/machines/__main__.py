@@ -36,7 +36,7 @@ def parse() -> argparse.Namespace:
         verb(name, purpose, is_timed=True).add_argument("names", nargs="+", help="names, or patterns like 'feed-*'")
     feed = verb("feed", "add the peak load to a machine's depots", fed=str, tap_address=str)
     feed.add_argument("--home", help="only this hub's depots")
-    feed.add_argument("--seconds", type=int, default=7200)
+    feed.add_argument("--off-peak", action="store_true", help="the load of ordinary hours instead")
     verb("watch", "start following the roots")
     verb("calm", "wait until no depot is stale, and all on the 10 s rule are at home", seconds=int)
     verb("query", "add a query, and time it", is_timed=True, name=str, above=float)
@@ -71,7 +71,7 @@ def main() -> None:
         case "kill" | "stop":
             nodes.end(machine, args.names, args.at, signal.SIGKILL if args.verb == "kill" else signal.SIGTERM)
         case "feed":
-            nodes.feed(machine, args.fed, args.tap_address, args.home, args.seconds)
+            nodes.feed(machine, args.fed, args.tap_address, args.home, args.off_peak)
         case "watch":
             nodes.spawn_own(machine, "follow", "follow")
         case "calm":

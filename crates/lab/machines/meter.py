@@ -19,6 +19,7 @@ LOOK_EVERY = 0.05
 LOOKS_IN_A_LINE = 5
 MOST_STORES = 8
 TICK_MS = 1000 // os.sysconf("SC_CLK_TCK")
+SECTOR = 512
 PAGE = os.sysconf("SC_PAGE_SIZE")
 METRICS = re.compile(r"^tiertrack_(hub_members|hub_depots_connected|root_is_leader|root_applied_index) (\S+)", re.M)
 
@@ -53,7 +54,6 @@ class Process:
     def __init__(self, pid: int) -> None:
         self.folder = Path(f"/proc/{pid}")
         self.threads = dict[str, Thread]()
-        self.written = 0
 
     def look(self, elapsed_ms: float) -> None:
         for thread in self.threads.values():
@@ -76,11 +76,9 @@ class Process:
                 added = self.threads[tid].added()
                 name = "main" if tid == self.folder.name else self.threads[tid].name
                 by_name[name] = [a + b for a, b in zip(by_name[name], added, strict=True)]
-        io = dict(line.split(": ") for line in (self.folder / "io").read_text().splitlines())
-        before, self.written = self.written, int(io["write_bytes"])
         resident = int((self.folder / "statm").read_text().split()[1]) * PAGE >> 20
         busy = {name: figures for name, figures in by_name.items() if any(figures)}
-        return {"threads": busy, "mb": resident, "written": self.written - before}
+        return {"threads": busy, "mb": resident}
 
 
 def machine_totals() -> dict[str, int]:
@@ -90,7 +88,9 @@ def machine_totals() -> dict[str, int]:
     # A tunnel's bytes show on two devices.
     received, sent = (max((int(it[column]) for it in devices if it[0] != "lo"), default=0) for column in (1, 9))
     times = {"user": user + nice, "kernel": system + irq + softirq, "disk": iowait, "stolen": stolen, "idle": idle}
-    return times | {"received": received, "sent": sent}
+    # A process's own count has all of each large page that it touches, and is ten times too high for a log.
+    written = max((int(it.split()[9]) * SECTOR for it in Path("/proc/diskstats").read_text().splitlines()), default=0)
+    return times | {"received": received, "sent": sent, "written": written}
 
 
 def scrape(machine: Machine) -> None:

@@ -12,6 +12,8 @@ from pathlib import Path
 
 from .network import Machine, now, sleep_until
 
+FED_FOR = 7200
+
 
 def started_at(pid: int) -> str | None:
     """With its id, this names a process for good. None if it has ended."""
@@ -82,8 +84,8 @@ def end(machine: Machine, names: list[str], at: int, how: signal.Signals) -> Non
     machine.note(how.name, nodes=len(pids), first=min(pids))
 
 
-def feed(machine: Machine, host: str, tap: str, home: str | None, seconds: int) -> None:
-    """Each call adds the peak load once more to a machine's depots. Sampled ones are fed through the tap."""
+def feed(machine: Machine, host: str, tap: str, home: str | None, is_off_peak: bool) -> None:
+    """Each call adds the load once more to a machine's depots. Sampled ones are fed through the tap."""
     folder = machine.work / "hosts" / host
     listed = json.loads((folder / "nodes.json").read_text())
     sampled = {depot.name for depot in machine.network.depots if depot.is_sampled}
@@ -96,7 +98,8 @@ def feed(machine: Machine, host: str, tap: str, home: str | None, seconds: int) 
         spawn_own(machine, f"tap-{host}", "tap", host, tap)
     name = f"feed-{host}-{len(list((machine.folder / 'pids').glob(f'feed-{host}-*')))}"
     (folder / f"{name}.json").write_text(json.dumps(listed))
-    command = ["tiertrack-lab", "feed", "calm", "--seconds", str(seconds), "--seed", str(sum(host.encode()))]
+    command = ["tiertrack-lab", "feed", "calm", "--seconds", str(FED_FOR), "--seed", str(sum(host.encode()))]
+    command += ["--off-peak"] * is_off_peak
     command += ["--fleet", str(folder / "fleet"), "--nodes", str(folder / f"{name}.json")]
     spawn(machine, name, command, machine.results / f"{name}.log")
     machine.note("feed", name=name, depots=len(listed["nodes"]))

@@ -121,29 +121,28 @@ def print_tail(network: Network, phase: Phase, ranked: list[tuple[float, int]]) 
 def print_split(meters: dict[str, list[Any]], begin: int, end: float) -> None:
     """Machines in parts of their cores. Threads in cores, as those of one name are added up."""
     threads = defaultdict[tuple[str, str], list[list[int]]](list)
-    resident, written, span = Counter[str](), Counter[str](), end - begin
-    print("\n| Machine | Computing | Kernel | Disk | Stolen | Idle | kB/s in | kB/s out |\n" + "|---" * 8 + "|")
+    resident, span = Counter[str](), end - begin
+    print(
+        "\n| Machine | Computing | Kernel | Disk | Stolen | Idle | kB/s in | kB/s out | kB/s written |\n"
+        + "|---" * 9
+        + "|"
+    )
     for host, meter in meters.items():
         total = Counter[str]()
         for line in between(meter, begin, end):
             total.update(line["machine"])
             for node, figures in line["nodes"].items():
-                resident[node], written[node] = max(resident[node], figures["mb"]), written[node] + figures["written"]
+                resident[node] = max(resident[node], figures["mb"])
                 for thread, times in figures["threads"].items():
                     threads[node, thread].append(times)
         times = [total[it] for it in ("user", "kernel", "disk", "stolen", "idle")]
         if sum(times):
-            rates = (f"{total[it] / span:.0f}" for it in ("received", "sent"))
+            rates = (f"{total[it] / span:.0f}" for it in ("received", "sent", "written"))
             print("", host, *(f"{it / sum(times):.0%}" for it in times), *rates, "", sep=" | ")
     cores = {key: [sum(column) / span for column in zip(*lines, strict=True)] for key, lines in threads.items()}
-    print(
-        "\n| Thread | Computing | Kernel | Awaiting a core | Disk | Node's MB | Node's kB/s written |\n"
-        + "|---" * 7
-        + "|"
-    )
+    print("\n| Thread | Computing | Kernel | Awaiting a core | Disk | Node's MB |\n" + "|---" * 6 + "|")
     for (node, thread), figures in sorted(cores.items(), key=lambda it: -sum(it[1]))[: 6 * BUSIEST]:
-        rest = (resident[node], f"{written[node] / span:.0f}")
-        print("", f"{node} {thread}", *(f"{it:.2f}" for it in figures), *rest, "", sep=" | ")
+        print("", f"{node} {thread}", *(f"{it:.2f}" for it in figures), resident[node], "", sep=" | ")
 
 
 def print_table(network: Network, phases_file: Path, gathered: Path) -> None:

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use tiertrack::workload::sensors::Profile;
 use tokio::task::JoinSet;
 
 use super::client::{Nodes, Role};
@@ -25,15 +26,18 @@ pub struct Args {
     /// A nodes.json. Each of its depots that the fleet has is fed.
     #[arg(long, value_name = "FILE")]
     nodes: PathBuf,
+    /// Send a national fleet its load of ordinary hours, and not its peak.
+    #[arg(long)]
+    off_peak: bool,
 }
 
 /// Returns whether every batch got a receipt that fits it.
-pub fn run(Args { plan, fleet: folder, nodes }: Args) -> Result<bool> {
+pub fn run(Args { plan, fleet: folder, nodes, off_peak }: Args) -> Result<bool> {
     plan.validate()?;
     let (nodes, fleet) = (Nodes::load(&nodes)?, Arc::new(Fleet::load(&folder)?));
     let depots = Vec::from_iter(nodes.of(Role::Depot).filter_map(|it| Some((fleet.depot(&it.name)?, nodes.api(it).1))));
     ensure!(!depots.is_empty(), "{} has none of those depots", folder.display());
-    let mut workload = Workload::new(&folder, fleet, plan, 0)?;
+    let mut workload = Workload::with_profile(&folder, fleet, plan, 0, off_peak.then_some(Profile::Calm))?;
     // A large fleet takes seconds to load.
     workload.start = now();
     let (clock, workload) = (Stopwatch::new(workload.start), Arc::new(workload));

@@ -42,16 +42,27 @@ pub struct Workload {
 
 impl Workload {
     pub fn new(dir: &Path, fleet: Arc<Fleet>, plan: Plan, start: Ms) -> Result<Workload> {
+        Workload::with_profile(dir, fleet, plan, start, None)
+    }
+
+    /// Without a profile, the sensors behave as the scenario has them.
+    pub fn with_profile(
+        dir: &Path,
+        fleet: Arc<Fleet>,
+        plan: Plan,
+        start: Ms,
+        profile: Option<Profile>,
+    ) -> Result<Workload> {
         let (modelled, _) = tiertrack_query::load(dir)?;
         let kind = generate::Workload::of(&modelled);
-        let profile = match (plan.scenario, plan.variant) {
+        let profile = profile.unwrap_or(match (plan.scenario, plan.variant) {
             (Scenario::Flood, _) => Profile::Flood,
             (Scenario::Thrash, None) => Profile::Thrash,
             (_, Some(Variant::Flip)) => Profile::Flipping { period_s: plan.period },
             (Scenario::Chaos, _) | (_, Some(Variant::Hop)) => Profile::Hopping { period_s: plan.period },
             _ if kind == generate::Workload::National => Profile::Peak,
             _ => Profile::Calm,
-        };
+        });
         let models = Traces::new(&modelled, plan.seed, profile).depots;
         let schedule = schedule::draw(&fleet, &plan);
         Ok(Workload { upload: Upload::draw(&fleet, &plan, &schedule), schedule, kind, fleet, plan, start, models })
