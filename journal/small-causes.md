@@ -50,6 +50,19 @@ A leader that had gone wrong in memory could save a snapshot and purge its log. 
 
 After 10 s with no verdict it saves anyway, so a state that takes over 0.2 s to digest keeps some of the old risk.
 
+## A percentile with no room for old labels
+A revival was one change for all queries, and was refused whole if a percentile would pass 50,000 buckets at the depot. Now it is never refused, so `CannotRevive` and the depot's memory of it are gone.
+Only that percentile's new groups go without the depot. Their rows name it in `lacks`, and do not settle.
+
+| Option | Against |
+|---|---|
+| Hold the depot's reports until an operator narrows the query | Its excursions would page nobody meanwhile |
+| Work out from the catalog which groups fit, in order of first revival | A sensor that is revived a second time can jump that queue. It would push out a group that is being fed, and no depot ever leaves a cell |
+| Give the room to the newest of all the sensors that the query leaves out | That never changes, but it crowds out one revived sensor while all the room is free |
+| Decide at the revival, and keep that beside the catalog | Chosen |
+
+Reading that code showed [an old lead](runs/review-of-old-labels.md#leads) to be true: `first_revivals` was never filled, so a revival took a row's coverage back to null if the depot had yet to hear of the query. It is filled again.
+
 ## Others
 
 | Bug | Cause | Fix |

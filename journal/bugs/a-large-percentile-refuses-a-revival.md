@@ -1,6 +1,6 @@
 # A large percentile refuses a revival for every query
 
-It is [open](../../docs/known-issues/wrong/a-percentile-that-would-outgrow-its-depot-keeps-old-labels-out-of-newer-queries.md), and no fix has been tried.
+It has since been [fixed](../small-causes.md#a-percentile-with-no-room-for-old-labels).
 
 **Found by** reading `Catalog::revive`.
 

@@ -9,7 +9,7 @@
 **Fix.** `Act::Revived` does, with the `revived` that migrated catalogs already had. The root makes it when such a depot turns up. A depot asks for it whenever its log has an unreported reading from after a number's retirement, and reports nothing until its config has it.
 The simulator's judges take in a sensor once it is revived.
 
-**What is left.** [A percentile can refuse it](../../docs/known-issues/wrong/a-percentile-that-would-outgrow-its-depot-keeps-old-labels-out-of-newer-queries.md).
+**What is left.** [A percentile can refuse it](a-large-percentile-refuses-a-revival.md).
 
 **Cost.** A version of the catalog, at most twice a day for each retired number. Queries that are added within a day have rows for its labels.
 

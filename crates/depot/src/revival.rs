@@ -16,15 +16,13 @@ const AT_ONCE: usize = 256;
 #[derive(Default)]
 pub(super) struct Revival {
     ask_at: Mono,
-    /// The roots have refused one for the log up to this time.
-    pub refused_to: Option<Time>,
 }
 
 impl<L: Log> Depot<L> {
     /// Whether the next report must wait. It asks the roots if so.
     pub(super) fn awaits_revival(&mut self, mono: Mono) -> bool {
         let Some(reported) = self.session.as_ref().map(|it| it.cursor.time) else { return false };
-        let wanted = self.to_be_revived(Some(reported).max(self.revival.refused_to));
+        let wanted = self.to_be_revived(reported);
         if wanted.is_empty() {
             return false;
         }
@@ -36,11 +34,11 @@ impl<L: Log> Depot<L> {
     }
 
     /// Each with a time that none of its readings is dated after.
-    fn to_be_revived(&self, logged_after: Option<Time>) -> Vec<(SensorNo, Time)> {
+    fn to_be_revived(&self, logged_after: Time) -> Vec<(SensorNo, Time)> {
         let (tip, layout) = (self.log.tip(), &self.numbering.layout);
         let owed = |no: SensorNo| {
             let logged_at = tip.last_of(no).map(|it| it.logged_at).max(tip.facts.late.get(&no).copied());
-            let logged_at = logged_at.filter(|&at| Some(at) > logged_after)?;
+            let logged_at = logged_at.filter(|&at| at > logged_after)?;
             let (retired_at, newest) = (self.retired_at(no)?, self.numbering.relabels.newest(no, &tip.last)?.time);
             let theirs = self.numbering.at_root(no)?;
             let is_owed = logged_at >= retired_at && newest > retired_at && layout.revived.get(&theirs) < Some(&newest);

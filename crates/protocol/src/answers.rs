@@ -209,7 +209,7 @@ pub struct Row {
     pub sources: Option<u32>,
     /// Depots that this row covers less far than `sources` says.
     pub coverage: BTreeMap<String, Option<i64>>,
-    /// Retired depots whose data for this window is incomplete.
+    /// Depots whose data for this window is incomplete: retired ones, and those at which a percentile has no room for former labels.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lacks: Vec<String>,
 }

@@ -50,9 +50,8 @@ pub enum Body {
     Listed(Box<ListDifference>),
     /// What the root makes of a pass. For each name, it has the latest time of a reading that the sender could have taken in good faith.
     Passed(Parcel, Vec<Time>),
-    /// Asks the root to [revive](tiertrack_query::Catalog::revive) these sensors. A new config is the answer, unless it cannot.
+    /// Asks the root to [revive](tiertrack_query::Catalog::revive) these sensors. A new config is the answer.
     Revive(Vec<(SensorNo, Time)>),
-    CannotRevive,
     /// How a depot sends any body that [needs it](Body::needs_signature).
     Signed(Box<Signed>),
 }
@@ -93,7 +92,6 @@ impl Body {
             Body::Check(_, parcel) | Body::Pass(parcel) | Body::Passed(parcel, _) => parcel.size(),
             Body::Reply(runs) => runs.len(),
             Body::Revive(sensors) => size_of_val(&sensors[..]),
-            Body::CannotRevive => 0,
             Body::Claim(all) | Body::Claims(all) => all.iter().map(claims::size).sum(),
             Body::WantClaims { after } => after.len(),
             Body::Compare(digests) => 20 * (1 + digests.parts.len()),
@@ -188,7 +186,7 @@ impl Relayed {
     }
 
     pub fn is_reply(&self) -> bool {
-        matches!(self.body, Body::Reply(_) | Body::Claims(_) | Body::Listed(_) | Body::CannotRevive)
+        matches!(self.body, Body::Reply(_) | Body::Claims(_) | Body::Listed(_))
     }
 
     pub fn is_note(&self) -> bool {

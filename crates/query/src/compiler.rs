@@ -125,7 +125,7 @@ impl<'a> Compiler<'a> {
         let (catalog, entry) = (self.catalog, &*self.catalog.depots[depot as usize]);
         let (relabels, mut apart) =
             (std::cell::LazyCell::new(|| catalog.relabels_at(depot)), IndexSet::<_, RandomState>::default());
-        self.matcher.scan(entry, |classes, matches| {
+        self.matcher.scan(depot, |classes, matches| {
             let Source { id, query, recipe, kind, parts_stays } =
                 sources.next().expect("the matcher has as many queries");
             for cell in matches.chunk_by(|a, b| a.group == b.group) {

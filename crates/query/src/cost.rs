@@ -89,9 +89,9 @@ impl Catalog {
     fn model(&self, queries: Vec<&Query>, beat: Millis) -> Vec<Cost> {
         let mut matcher = Matcher::new(self, queries.iter().copied());
         let mut parts: Vec<HashMap<(u32, HubId), Part>> = queries.iter().map(|_| HashMap::default()).collect();
-        for depot in self.depots.iter().filter(|depot| depot.retired_at.is_none()) {
+        for (id, depot) in (0..).zip(self.depots.iter()).filter(|it| it.1.retired_at.is_none()) {
             let mut of_query = parts.iter_mut();
-            matcher.scan(depot, |classes, matches| {
+            matcher.scan(id, |classes, matches| {
                 let parts = of_query.next().expect("the matcher has as many queries");
                 for cell in matches.chunk_by(|a, b| a.group == b.group) {
                     let part = parts.entry((cell[0].group, depot.home)).or_default();

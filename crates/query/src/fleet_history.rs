@@ -33,6 +33,7 @@ pub struct FleetHistory {
     claims: BTreeMap<DepotId, BTreeMap<String, Claim>>,
     /// The last version that a release before 0.4.0 made. See [`crate::Relabels`].
     pub stays_parted_to: Version,
+    pub(crate) crowded_out: crate::crowding::CrowdedOut,
 }
 
 /// One depot's part of that.

@@ -14,6 +14,7 @@ mod compound;
 mod condition;
 mod content_hash;
 mod cost;
+mod crowding;
 mod digest;
 mod drift;
 mod earlier_moves;

@@ -11,7 +11,7 @@ use indexmap::{IndexMap, IndexSet};
 use crate::classes::{ClassNo, Classes};
 use crate::condition::Label;
 use crate::new_groups::GroupFinder;
-use crate::{Catalog, DepotEntry, Predicate, Query, effort};
+use crate::{Catalog, DepotEntry, DepotId, Predicate, Query, effort};
 
 /// The number of the predicate that never holds.
 const NEVER: u32 = 0;
@@ -100,13 +100,13 @@ impl<'a> Matcher<'a> {
     }
 
     /// Calls `visit` for each query in turn, with its matches in this depot in order of group and then of class.
-    pub fn scan(&mut self, depot: &'a DepotEntry, visit: impl FnMut(&Classes, &[Match])) {
+    pub fn scan(&mut self, depot: DepotId, visit: impl FnMut(&Classes, &[Match])) {
         self.scan_from(depot, 0, visit);
     }
 
     /// The same, for only the classes that begin at this sensor or later.
-    pub fn scan_from(&mut self, depot: &'a DepotEntry, first: usize, mut visit: impl FnMut(&Classes, &[Match])) {
-        let catalog = self.catalog;
+    pub fn scan_from(&mut self, id: DepotId, first: usize, mut visit: impl FnMut(&Classes, &[Match])) {
+        let (catalog, depot) = (self.catalog, &*self.catalog.depots[id as usize]);
         self.classes[0].sort(depot);
         if self.projections.keys().any(|key| key.0 == 1) {
             self.classes[1].single_out(depot);
@@ -152,6 +152,9 @@ impl<'a> Matcher<'a> {
                 finder.needs_room |= !is_revived && group as usize >= query.groups.len();
                 if cells == 1 {
                     matches.push(Match { group, class, predicate, is_revived });
+                    continue;
+                }
+                if is_revived && catalog.history.crowded_out.has(query, &grouping.rows[row], id) {
                     continue;
                 }
                 effort::check();

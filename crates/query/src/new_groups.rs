@@ -4,12 +4,10 @@ use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use indexmap::IndexSet;
 
+use crate::crowding::MAX_BUCKETS_WITH_REVIVED;
 use crate::effort::in_shares;
 use crate::matcher::{Match, Matcher};
 use crate::{Catalog, DepotId, MAX_BUCKETS, Query};
-
-/// A bucket takes about 50 bytes of a layout, so this many take over half of what a depot has room for.
-const MAX_BUCKETS_WITH_REVIVED: usize = 5 * MAX_BUCKETS;
 
 /// Numbers one query's groups.
 pub(crate) struct GroupFinder<'a> {
@@ -66,7 +64,7 @@ impl Catalog {
                 // Buckets are counted over a whole depot, and queries take in the old sensors of one that is brought back.
                 let old = old
                     .filter(|old| !has_buckets && (old.retired_at, &old.revived) == (entry.retired_at, &entry.revived));
-                matcher.scan_from(entry, old.map_or(0, |old| old.sensors.len()), |_, matches| {
+                matcher.scan_from(depot, old.map_or(0, |old| old.sensors.len()), |_, matches| {
                     let (query, is_crowded) = each.next().expect("the matcher has as many queries");
                     *is_crowded |= query.cells_per_group() > 1 && has_too_many_buckets(matches);
                 });

@@ -7,8 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::too_many_groups;
-use crate::{Catalog, DepotId, Problems, Sensor, SensorNo, Time, Version};
+use crate::{Catalog, DepotId, Sensor, SensorNo, Time, Version};
 
 /// What one depot is known to have heard, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,15 +79,19 @@ impl Catalog {
         gone.map(|it| it.0).filter(|no| entry.revived.get(no) < Some(&time)).collect()
     }
 
-    /// Revives retired sensors, each for readings up to a time. It is refused if a percentile would outgrow their depot.
-    pub fn revive(&mut self, depot: DepotId, sensors: &[(SensorNo, Time)]) -> Result<(), Problems> {
-        let mut changed = self.clone();
-        changed.version += 1;
-        changed.depots[depot as usize].revived.extend(sensors.iter().copied());
-        let overfull = changed.find_groups(self);
-        Problems::check(overfull.iter().map(|id| too_many_groups().describe(&self.queries[id].name)))?;
-        *self = changed;
-        Ok(())
+    /// Revives retired sensors, each for readings up to a time. Returns whether a percentile had [no room](Catalog::crowded_out_of) for some.
+    pub fn revive(&mut self, depot: DepotId, sensors: &[(SensorNo, Time)]) -> bool {
+        let before = self.clone();
+        self.version += 1;
+        let entry = &mut *self.depots[depot as usize];
+        for &(no, newest) in sensors {
+            entry.revived.insert(no, newest);
+            entry.first_revivals.entry(no).or_insert((self.version, newest));
+        }
+        let is_crowded = self.crowd_out(&before, depot);
+        let overfull = self.find_groups(&before);
+        assert!(overfull.is_empty(), "only buckets limit a revived sensor, and room has been made");
+        is_crowded
     }
 
     /// Tells the catalog of a [`Coverage`]. Only queries and rules that are added afterwards are affected.

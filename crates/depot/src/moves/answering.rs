@@ -73,10 +73,6 @@ impl<L: Log> Depot<L> {
             }
             Body::Passed(parcel, limits) => self.take_parcel(now, &message, parcel, limits),
             Body::Revive(_) => Ok(()),
-            Body::CannotRevive => {
-                self.revival.refused_to = self.log.last_time();
-                Ok(())
-            }
             Body::Check(_, parcel) => {
                 let (question, came_at, boot) = (message.clone(), now.mono, self.boot);
                 let (outcomes, awaits) = (Vec::new(), None);

@@ -3,12 +3,13 @@
 use super::{Step, Steps};
 use crate::{Error, Value};
 
-pub const STEPS: Steps = &[("Body", Step::Rewrite(pass_over_question_of_time))];
+pub const STEPS: Steps = &[("Body", Step::Rewrite(pass_over_former_bodies))];
 
-/// Depots asked when a fleet had been applied, which changed nothing at the roots. Nor does a `CannotRevive` that is sent to them.
-fn pass_over_question_of_time(body: &mut Value) -> Result<(), Error> {
-    if body.of_variant("WantApplied").or(body.of_variant("Applied")).is_some() {
-        *body = Value::variant("CannotRevive", Value::UNIT);
+/// Depots asked when a fleet had been applied, and were told of revivals that were refused. Neither changed anything at the roots, and
+/// nor does a revival of no sensors.
+fn pass_over_former_bodies(body: &mut Value) -> Result<(), Error> {
+    if ["WantApplied", "Applied", "CannotRevive"].into_iter().any(|name| body.of_variant(name).is_some()) {
+        *body = Value::variant("Revive", Value::List(Vec::new()));
     }
     Ok(())
 }

@@ -254,7 +254,7 @@ impl Entry {
                     catalog.rules.start(id, lags.iter().map(|lag| since - lag).collect());
                 }
             }
-            Act::Revived { depot, sensors } => catalog.revive(*depot, sensors)?,
+            Act::Revived { depot, sensors } => drop(catalog.revive(*depot, sensors)),
             Act::DeleteRule { name } => drop(catalog.delete_rule(name, self.time)),
             _ => {}
         }

@@ -1,6 +1,9 @@
 //! Retired sensors that newer queries take in after all.
 
-use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, QueryText, SensorNo, Within};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, QueryText, SensorNo, Time, Within};
 
 fn fleet(kinds: impl Iterator<Item = String>) -> Fleet {
     let sensor = |(no, kind)| FleetSensor { name: format!("s{no}"), depot: "d".into(), labels: vec![kind] };
@@ -13,9 +16,8 @@ fn fleet(kinds: impl Iterator<Item = String>) -> Fleet {
     }
 }
 
-/// So many sensors, each of a kind of its own, are relabelled as one kind. A median and a count are then added, and readings
-/// turn up under the old kinds. Says how many of those the count has a group for.
-fn old_kinds_in_a_count(sensors: SensorNo) -> usize {
+/// So many sensors, each of a kind of its own, are relabelled as one kind. A median of 501 buckets and a count are then added.
+fn relabelled(sensors: SensorNo) -> Catalog {
     let old = fleet((0..sensors).map(|no| format!("old{no}")));
     let mut catalog = Catalog::found(&old, &Default::default()).unwrap();
     catalog.apply(&fleet((0..sensors).map(|_| "new".into())), 0).unwrap();
@@ -26,17 +28,46 @@ fn old_kinds_in_a_count(sensors: SensorNo) -> usize {
         let text = QueryText { sql, within, every, ..QueryText::default() };
         catalog.put_query(name, &text, 60_000).unwrap();
     }
-    catalog.revive(0, &Vec::from_iter((0..sensors).map(|no| (no, 900_000)))).ok();
-    catalog.query("count").unwrap().1.groups.len() - 1
+    catalog
+}
+
+fn revive(catalog: &mut Catalog, sensors: Range<SensorNo>, newest: Time) -> bool {
+    catalog.revive(0, &Vec::from_iter(sensors.map(|no| (no, newest))))
+}
+
+/// How many of the old kinds the depot feeds in a query, and how many it is crowded out of. Each has a group either way.
+fn old_kinds(catalog: &Catalog, name: &str) -> (usize, usize) {
+    let (id, query) = catalog.query(name).unwrap();
+    let layout = &catalog.layouts()[0];
+    let cells = layout.measures.iter().flat_map(|it| it.feeds.iter()).filter(|it| it.cell.query == id);
+    let fed = BTreeSet::from_iter(cells.map(|it| it.cell.group as usize / query.cells_per_group()));
+    for (no, group) in query.groups.iter().enumerate() {
+        let named = catalog.crowded_out_of(query, &[("kind".into(), group[0].clone())].into());
+        assert_eq!(named.is_empty(), fed.contains(&no), "of {group:?}");
+    }
+    (fed.len() - 1, query.groups.len() - fed.len())
 }
 
 #[test]
 fn old_labels_are_revived_beside_a_percentile_that_has_over_the_usual_number_of_buckets() {
-    assert_eq!(old_kinds_in_a_count(90), 90);
+    let mut catalog = relabelled(90);
+    assert!(!revive(&mut catalog, 0..90, 900_000));
+    assert_eq!([old_kinds(&catalog, "count"), old_kinds(&catalog, "median")], [(90, 0), (90, 0)]);
 }
 
 #[test]
-#[should_panic(expected = "their readings are in no row")]
-fn known_issue_a_percentile_that_would_outgrow_its_depot_keeps_old_labels_out_of_newer_queries() {
-    assert_eq!(old_kinds_in_a_count(110), 110, "their readings are in no row");
+fn a_percentile_that_would_outgrow_its_depot_keeps_old_labels_out_of_no_other_query() {
+    let mut catalog = relabelled(110);
+    assert!(revive(&mut catalog, 0..110, 900_000));
+    assert_eq!([old_kinds(&catalog, "count"), old_kinds(&catalog, "median")], [(110, 0), (0, 110)]);
+}
+
+#[test]
+fn a_later_revival_neither_crowds_a_group_out_nor_lets_one_back_in() {
+    let mut catalog = relabelled(110);
+    revive(&mut catalog, 50..110, 900_000);
+    revive(&mut catalog, 0..45, 900_000);
+    assert_eq!(old_kinds(&catalog, "median"), (60, 45));
+    assert!(!revive(&mut catalog, 0..110, 1_800_000));
+    assert_eq!([old_kinds(&catalog, "count"), old_kinds(&catalog, "median")], [(110, 0), (65, 45)]);
 }

@@ -366,6 +366,12 @@ impl<'a> View<'a> {
         let left_out = snapshot.left_out.iter().filter(is_shown).filter(|&&id| snapshot.is_left_out(id, query));
         coverage.extend(left_out.map(|&id| (snapshot.catalog.depots[id as usize].name.clone(), None)));
 
+        let crowded_out = snapshot.catalog.crowded_out_of(query, &group.labels);
+        let crowded_out = crowded_out.iter().filter(is_shown).map(|&id| &snapshot.catalog.depots[id as usize]);
+        let crowded_out = Vec::from_iter(crowded_out.filter(|it| key.window <= it.revived.values().max().copied()));
+        lacks.retain(|name| crowded_out.iter().all(|it| it.name != *name));
+        lacks.extend(crowded_out.iter().map(|it| it.name.clone()));
+
         let no_readings = window_end.is_some_and(|end| summary.time > end) && readout.is_blank;
         // A depot says that its sensors read only when the window ends. One that was cut short may have had that to say.
         let was_open = |(at, newest): (Time, Time)| Some(at) < window_end && key.window <= Some(newest);
@@ -415,6 +421,7 @@ impl<'a> View<'a> {
             && window_end.is_some_and(is_past)
             && readout.is_exact
             && !is_in_doubt
+            && crowded_out.is_empty()
             && !is_awaited();
         let Numbers { low, value, high } = readout.estimate.into();
         Row {

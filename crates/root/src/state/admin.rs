@@ -78,17 +78,13 @@ impl State {
         }
     }
 
-    /// Makes a change of the catalog that no operator has asked for. Returns whether it could.
-    pub(super) fn change_unasked(&mut self, time: Time, act: Act) -> bool {
+    /// Makes a change of the catalog that no operator has asked for, and that is never refused.
+    pub(super) fn change_unasked(&mut self, time: Time, act: Act) {
         let (before, entry) = (self.catalog.clone(), self.entry("the roots".into(), time, act));
-        if let Err(problems) = entry.apply_to(&mut self.catalog) {
-            tracing::error!(%problems, act = ?entry.act, "cannot change the catalog");
-            return false;
-        }
+        entry.apply_to(&mut self.catalog).expect("it is never refused");
         let (what, outcome) = self.enact(&entry, None);
         self.conclude(&before, &entry, what, &outcome);
         self.record(entry);
-        true
     }
 
     /// Makes a change that other roots made first.

@@ -19,11 +19,9 @@ impl State {
         let depots = self.catalog.depots.len() as DepotId;
         for (from, message) in messages.into_iter().filter(|(from, it)| *from < depots && it.peer < depots) {
             let Some(message) = self.without_signature(from, message) else { continue };
-            if let Body::Revive(_) | Body::CannotRevive = message.body {
-                if let (Body::Revive(sensors), true) = (&message.body, self.hub_of(from) == Some(hub))
-                    && !self.revive(from, sensors)
-                {
-                    self.tell(hub, RootToHub::relayed(from, Relayed { body: Body::CannotRevive, ..message }, None));
+            if let Body::Revive(sensors) = &message.body {
+                if self.hub_of(from) == Some(hub) {
+                    self.revive(from, sensors);
                 }
                 continue;
             }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use tiertrack_protocol::history::Act;
-use tiertrack_query::{DepotId, Millis, SensorNo, Time};
+use tiertrack_query::{Catalog, DepotId, Millis, SensorNo, Time};
 
 use super::State;
 use super::depots::List;
@@ -15,8 +15,7 @@ use super::restore::Wait;
 const AHEAD: Millis = 86_400_000;
 
 impl State {
-    /// Returns `false` if the depot is to report without it.
-    pub(super) fn revive(&mut self, depot: DepotId, wanted: &[(SensorNo, Time)]) -> bool {
+    pub(super) fn revive(&mut self, depot: DepotId, wanted: &[(SensorNo, Time)]) {
         let (entry, now) = (&self.catalog.depots[depot as usize], self.ticked_at.unwrap_or(0));
         let is_news = |&&(no, newest): &&(SensorNo, Time)| {
             entry.sensors.get(usize::from(no)).is_some_and(|it| it.retired.is_some())
@@ -24,9 +23,11 @@ impl State {
         };
         let reach = |newest| if newest <= now + AHEAD / 2 { now + AHEAD } else { Time::MAX };
         let sensors = BTreeMap::from_iter(wanted.iter().filter(is_news).map(|&(no, newest)| (no, reach(newest))));
-        sensors.is_empty()
-            || self.restore.wait != Wait::None
-            || self.change_unasked(now, Act::Revived { depot, sensors: sensors.into_iter().collect() })
+        let sensors = Vec::from_iter(sensors);
+        let was_refused = || self.is_as_release_0_5() && Catalog::clone(&self.catalog).revive(depot, &sensors);
+        if !sensors.is_empty() && self.restore.wait == Wait::None && !was_refused() {
+            self.change_unasked(now, Act::Revived { depot, sensors });
+        }
     }
 
     pub(super) fn gone_with(&self, depot: DepotId) -> Vec<(SensorNo, Time)> {
@@ -52,5 +53,95 @@ impl State {
         if !self.is_as_release_0_4 && !self.puts_off_revival(depot) {
             self.revive(depot, &self.gone_with(depot));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_protocol::answers::Row;
+    use tiertrack_protocol::{Cursor, Tuning};
+    use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor};
+
+    use super::*;
+    use crate::{Command, Selection};
+
+    const T: Time = 1_800_000_000_000;
+    const SENSORS: SensorNo = 110;
+
+    fn fleet(kind: impl Fn(SensorNo) -> String) -> Fleet {
+        let sensor = |no| FleetSensor { name: format!("s{no}"), depot: "d".into(), labels: vec![kind(no)] };
+        Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+            sensor_labels: vec!["kind".into()],
+            sensors: (0..SENSORS).map(sensor).collect(),
+            ..Fleet::default()
+        }
+    }
+
+    /// Each sensor had a kind of its own, and all now have one. The queries came after the depot was covered past that.
+    fn relabelled() -> State {
+        let mut catalog = Catalog::found(&fleet(|no| format!("old{no}")), &Default::default()).unwrap();
+        catalog.apply(&fleet(|_| "new".into()), T).unwrap();
+        catalog.note_coverage(0, catalog.fleet_version, T);
+        let median = "percentile_disc(value, 0.5)";
+        let both = format!("count(*) AS n, {median} AS median");
+        for (name, items) in [("count", "count(*)"), ("median", median), ("both", &both)] {
+            let sql = format!("SELECT kind, {items} FROM readings WHERE value BETWEEN 0 AND 1000 GROUP BY kind");
+            let text = serde_json::json!({"sql": sql, "within": 1, "every": "1h"});
+            catalog.put_query(name, &serde_json::from_value(text).unwrap(), T + 3_600_000).unwrap();
+        }
+        let mut state = State::default();
+        state.apply(Command::Found { catalog: catalog.into(), tuning: Tuning::default(), admin: [0; 32], time: T });
+        state.ticked_at = Some(T);
+        state
+    }
+
+    fn revive_all(state: &mut State) {
+        state.revive(0, &Vec::from_iter((0..SENSORS).map(|no| (no, T + 7_200_000))));
+    }
+
+    /// Of the hour before last, with the depot covered to `time`.
+    fn row(state: &mut State, query: &str, kind: &str, time: Time) -> Row {
+        let (version, fleet) = (state.catalog.version, state.catalog.fleet_version);
+        state.depots[0].reported.cursor = Cursor { time, version, fleet, ..Cursor::START };
+        let answers = state.read_snapshot(&Selection::default(), time, &[]).unwrap().answers().answers;
+        let rows = answers.into_iter().find(|it| it.query == query).unwrap().rows;
+        rows.into_iter().find(|row| row.group["kind"] == kind).unwrap()
+    }
+
+    #[test]
+    fn rows_of_a_percentile_that_has_no_room_for_old_labels_name_the_depot_and_do_not_settle() {
+        let mut state = relabelled();
+        revive_all(&mut state);
+        let mut shown = |query, kind, hours: Time| {
+            let row = row(&mut state, query, kind, T + hours * 3_600_000 + 1000);
+            (row.lacks, row.settled)
+        };
+        let (whole, lacking) = ((vec![], true), (vec!["d".to_owned()], false));
+        assert_eq!(shown("count", "old7", 4), whole);
+        assert_eq!(shown("median", "new", 4), whole);
+        assert_eq!(shown("median", "old7", 4), lacking);
+        assert_eq!(shown("both", "old7", 4), lacking);
+        assert_eq!(shown("median", "old7", 30), whole, "no reading is dated so late");
+    }
+
+    #[test]
+    fn a_replay_of_release_0_5_makes_no_revival_that_it_refused() {
+        let mut state = State { is_as_release_0_5: true, ..relabelled() };
+        revive_all(&mut state);
+        assert_eq!(state.catalog.version, relabelled().catalog.version);
+    }
+
+    /// The depot has yet to hear of the query, and had no part in this row until now.
+    #[test]
+    fn a_revival_moves_no_rows_coverage_back() {
+        let mut state = relabelled();
+        state.revive(0, &[(7, T + 7_200_000)]);
+        let (time, fleet) = (T + 7_200_000, state.catalog.fleet_version);
+        state.depots[0].reported.cursor = Cursor { time, version: fleet, fleet, ..Cursor::START };
+        let answers = state.read_snapshot(&Selection::default(), time, &[]).unwrap().answers().answers;
+        let row = answers[0].rows.iter().find(|row| row.group["kind"] == "old7").unwrap();
+        assert_eq!(row.coverage, BTreeMap::new());
     }
 }

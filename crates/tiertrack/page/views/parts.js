@@ -69,7 +69,7 @@ export function RowState({ answer, row }) {
   const past = breach(answer, row);
   const limit = past && html`<${Badge} tone=${past[0]}>${past[1]}<//>`;
   const badge = (tone, text, title) => html`<${Badge} tone=${tone} title=${title}>${text}<//>`;
-  const lacks = row.lacks && badge("warn", `lacks ${row.lacks.join(", ")}`, "Retired before this window was complete");
+  const lacks = row.lacks && badge("warn", `lacks ${row.lacks.join(", ")}`, "Retired before this window was complete, or has too many former labels");
   const covered = "Every source is covered past the window's end";
   const unread = row.no_readings && badge("warn", "no readings", "It is zero because none of its sensors read in this window");
   if (row.settled) return [limit, badge(past ? "open" : "good", "settled", covered), unread, lacks];
