@@ -63,6 +63,20 @@ Only that percentile's new groups go without the depot. Their rows name it in `l
 
 Reading that code showed [an old lead](runs/review-of-old-labels.md#leads) to be true: `first_revivals` was never filled, so a revival took a row's coverage back to null if the depot had yet to hear of the query. It is filled again.
 
+## A dead process passed for a copy (805652)
+Its last packets reached its hub 10 s after its successor had first asked, and the hub vouched for it for 5 s more. The roots took that for a holder that had lived on for 10 s beside a rival.
+They now keep apart what a report has proved and what a hub has only heard. Hearing counts once it has gone on for 10 s from the rival's first refusal, which is longer than any one packet is vouched for.
+
+To count only proof would never name the copy of a depot that cannot confirm in, as with a full disk. To have the hub demand an echo would cost a depot its place while a backlog fills its link.
+So the successor still waits out the vouching, and in one timing of 24 is stale for too long. That is kept as 805682.
+
+## A hub's last word on its clock came late (845515)
+A hub whose clock is right again says so once. It did that with a reading, which the leader dated by its arrival, 6 s later. It now says only that it agrees, which no delay can change.
+
+## Fast starts add up (3010799)
+The judge was wrong. It allowed a log 2 days of lead, since no single fault that a depot believes comes to more. But a start 26 hours fast and then one 8 days fast are each under 7 days ahead of the log.
+It now allows the lead of any start that was within 7 days of its log, and counts each seed that needs over 2 days. It is [a limit](../docs/known-issues/limits.md).
+
 ## Others
 
 | Bug | Cause | Fix |

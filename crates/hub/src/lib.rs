@@ -451,7 +451,7 @@ impl Hub {
             None => is_wanted,
         };
         if is_due {
-            self.uplink.say(&HubToRoot::WallClock(self.wall), &mut self.out);
+            self.uplink.say(&HubToRoot::WallClock(is_wanted.then_some(self.wall)), &mut self.out);
             self.clock_shown_at = is_wanted.then_some(self.clock);
         }
     }

@@ -342,8 +342,9 @@ pub enum HubToRoot {
     /// Each is taken or refused on its own. Answered with a sync, which shows which.
     Adopt(Vec<Adoption>),
     Report(HubReport),
-    /// The hub's own wall clock, in answer to a heartbeat with [`RootHeartbeat::NO_TIME`].
-    WallClock(Wall),
+    /// The hub's own wall clock, while it is far from the roots' time or they have [none](RootHeartbeat::NO_TIME). `None` says that it
+    /// agrees again. That is said only once, and a reading that was delayed would pass for a slow clock.
+    WallClock(Option<Wall>),
     /// This other hub, which the sender watches, has fallen silent.
     Suspect(String),
     /// A beat has passed with nothing that can be reported. The stamp is as in a report, if the hub knows it yet.

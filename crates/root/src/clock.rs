@@ -199,8 +199,12 @@ impl Timekeeper {
         }
     }
 
-    pub(crate) fn hear_hub(&mut self, at: Mono, hub: HubId, wall: Wall) {
-        self.clocks.hear_hub(at, hub, wall);
+    /// With no `wall`, the hub has found that its clock tells the network's time.
+    pub(crate) fn hear_hub(&mut self, at: Mono, hub: HubId, wall: Option<Wall>) {
+        let told = wall.map(|wall| ClockOffset::new(wall.to_time(), at));
+        if let Some(offset) = told.or(self.kept.map(|kept| kept.offset)) {
+            self.clocks.hear_hub(at, hub, offset);
+        }
     }
 
     /// Call often while this root leads, with the number of hubs in the fleet. Returns a step to propose, if one is due.

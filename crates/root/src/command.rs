@@ -285,8 +285,8 @@ pub struct Applied {
     pub(crate) disowned: Option<RootId>,
     /// A hub's answer to the inquiry with this id.
     pub(crate) responses: Option<(u64, HubId, Responses)>,
-    /// A hub's system clock, and the leader's monotonic one when that arrived.
-    pub(crate) wall_clock: Option<(HubId, Wall, Mono)>,
+    /// A hub's system clock unless that is right, and the leader's monotonic one when that arrived.
+    pub(crate) wall_clock: Option<(HubId, Option<Wall>, Mono)>,
 }
 
 #[derive(Clone, Debug)]

@@ -69,7 +69,7 @@ pub struct Sequencer {
     applied: Mono,
     /// What the timekeeper has yet to be told: roots' and hubs' clocks, each with when it arrived, and a time that has been set.
     root_clocks: BTreeMap<RootId, (ClockReading, Mono)>,
-    hub_clocks: Vec<(HubId, Wall, Mono)>,
+    hub_clocks: Vec<(HubId, Option<Wall>, Mono)>,
     times_set: Vec<TimeSet>,
     /// How many hubs the fleet has.
     hubs: usize,

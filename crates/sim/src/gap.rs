@@ -49,6 +49,12 @@ pub enum Gap {
     /// Under a limit of a few handshakes a minute, hubs were `throttled` though the limit was not in use:
     /// `known_issue_after_failures_reports_stop_a_little_below_three_quarters_of_the_limit`
     ThrottledBelowThreeQuarters,
+    /// A depot's log is days ahead, because each of its starts with a fast clock passed for one after a few days' downtime:
+    /// a limit, that `starts_with_ever_faster_clocks_pass_for_downtime_if_no_root_is_in_reach` shows
+    FastClockPassesForDowntime,
+    /// A depot took no readings for over 30 s, because it needed a config and a copy of it had its place:
+    /// a limit that docs/api.md states, and that `a_depot_that_needs_a_config_takes_no_readings_in_its_copys_turn` shows
+    NoIntakeInCopysTurn,
 }
 
 pub type Gaps = BTreeSet<Gap>;

@@ -8,6 +8,7 @@ use tiertrack_depot::{Incoming, Receipt};
 use tiertrack_query::{Log, Mark, Millis, Reading, Record, SensorNo, Version};
 
 use super::clock::{DAY, EPOCH, HOUR, NEVER};
+use super::gap::Gap;
 use super::net::Host;
 use super::oracle::Oracle;
 use super::receipts::Exchange;
@@ -125,7 +126,13 @@ impl World {
         let log_time = site.process.as_ref().expect("it has just answered").status(now).log_time;
         let error = receipt.logged_at.map_or(0, |logged_at| logged_at - (EPOCH + at));
         ensure!(!self.plan.true_clocks || error.abs() <= 250, "log time is not true: by {error} ms");
-        ensure!(!is_years_out(log_time, at), "log time has followed a wrong clock: to {log_time}");
+        if is_years_out(log_time, at) {
+            let machines = [&self.sites[depot]].into_iter().chain(self.copies.get(&depot).map(|copy| &copy.site));
+            let lead = machines.map(|it| it.believed_lead).max().unwrap_or(0);
+            let was_believed = (0..=lead + 1000).contains(&(log_time - (EPOCH + at)));
+            ensure!(was_believed, "log time has followed a wrong clock: to {log_time}");
+            self.oracle.gaps.insert(Gap::FastClockPassesForDowntime);
+        }
         let clock = if (now.wall.to_time() - log_time).abs() > 7 * DAY { log_time } else { now.wall.to_time() };
 
         let Oracle { roster, ledger, truths, gaps, .. } = &mut self.oracle;

@@ -149,6 +149,7 @@ impl World {
             let lacks_config = was_retired || site.log().last_time().is_none();
             let patience = PATIENCE + if has_clone && lacks_config { OWNER_TURN.as_millis() } else { 0 };
             ensure!(self.now - since < patience, "a depot with a path takes no readings: d{depot}, since {since}");
+            self.oracle.gaps.extend((self.now - since >= PATIENCE).then_some(Gap::NoIntakeInCopysTurn));
         }
         Ok(())
     }

@@ -4,9 +4,9 @@ use anyhow::Result;
 use fastrand::Rng;
 use tiertrack_depot::{Config, Depot, Pace};
 use tiertrack_protocol::signing::PretendKey;
-use tiertrack_query::{Mark, Millis, Reading, Time};
+use tiertrack_query::{Log, Mark, Millis, Reading, Time};
 
-use super::clock::{Clock, Instant, NEVER};
+use super::clock::{Clock, DAY, EPOCH, Instant, NEVER};
 use super::delivery::Delivery;
 use super::disk::Disk;
 use super::plan::Plan;
@@ -31,6 +31,8 @@ pub struct Site {
     pub keeps_witness: bool,
     pub was_full: bool,
     pub clock: Clock,
+    /// The fastest that its clock has been at a start which it could not tell from one after a week's downtime or less.
+    pub believed_lead: Millis,
     pub sensors: Sensors,
     /// How its gateways reorder what the sensors read, if they do.
     pub delivery: Option<Delivery>,
@@ -78,6 +80,7 @@ impl Site {
             keeps_witness: plan.seed % 3 == 1,
             was_full: false,
             clock: Clock::new(rng, plan.true_clocks),
+            believed_lead: 0,
             sensors: Sensors::new(rng.fork(), plan.unruly_sensors),
             delivery: None,
             heard: Vec::new(),
@@ -109,6 +112,10 @@ impl Site {
     pub fn start(&mut self, rng: &mut Rng, at: Instant) -> Result<()> {
         self.clock.restart(rng, at);
         self.boot = rng.u64(1..);
+        let wall = self.clock.now(at).wall.to_time();
+        if self.idle_disk.last_time().is_some_and(|last| wall - last <= 7 * DAY) {
+            self.believed_lead = self.believed_lead.max(wall - (EPOCH + at));
+        }
         let hubs = self.hubs.iter().map(|&hub| Node::Hub(hub).route()).collect();
         let config = Config {
             hubs,

@@ -45,7 +45,7 @@ pub fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
         HubToRoot::Elapsed(read, ago) | HubToRoot::Resumed { elapsed: Some((read, ago)), .. } => {
             require(is_time(read.as_millis()) && is_time(ago.as_millis()), "its count of the budget's clock is no time")
         }
-        HubToRoot::WallClock(time) => require(is_time(time.to_time()), "its clock tells no time"),
+        HubToRoot::WallClock(time) => require(time.is_none_or(|it| is_time(it.to_time())), "its clock tells no time"),
         HubToRoot::Adopt(adoptions) => check_adoptions(adoptions),
         HubToRoot::Report(report) => check_report(report),
         HubToRoot::Tell { responses, .. } => {

@@ -63,8 +63,8 @@ impl Clocks {
         reading.kept.map(|kept| kept.shifted(lead))
     }
 
-    pub fn hear_hub(&mut self, at: Mono, hub: HubId, wall: Wall) {
-        self.hubs.insert(hub, (ClockOffset::new(wall.to_time(), at), at));
+    pub fn hear_hub(&mut self, at: Mono, hub: HubId, wall: ClockOffset) {
+        self.hubs.insert(hub, (wall, at));
     }
 
     /// This root's clock, and those of the others that are in touch.

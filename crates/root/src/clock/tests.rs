@@ -60,7 +60,7 @@ impl Group {
             }
             let now = self.now();
             for (hub, error) in (0..).zip(&self.hubs).filter_map(|(hub, error)| Some((hub, (*error)?))) {
-                self.leader.hear_hub(now.mono, hub, Wall::from_millis(T + self.elapsed + error));
+                self.leader.hear_hub(now.mono, hub, Some(Wall::from_millis(T + self.elapsed + error)));
             }
             if let Some(Command::SetTime(time)) = self.leader.lead(now, self.hubs.len()) {
                 self.set(time, None);

@@ -40,8 +40,10 @@ fn ticks(length: Duration) -> u64 {
 #[serde(default)]
 pub(crate) struct Ownership {
     holder: Option<ProcessId>,
-    /// When the holder is known to have been running.
+    /// When the holder was last heard. Its words may have been long on their way.
     alive_at: u64,
+    /// When it is proved to have been running.
+    confirmed_at: u64,
     turn: Turn,
     /// The hubs that the holder has been placed at since its last adoption.
     placed_at: BTreeSet<HubId>,
@@ -150,13 +152,19 @@ impl Ownership {
 
     /// Notes that the holder was running at this tick.
     pub fn confirm(&mut self, tick: u64) {
+        self.confirmed_at = self.confirmed_at.max(tick);
+        self.hear(tick);
+    }
+
+    /// Notes that a hub had heard the holder at this tick. That may have been a dead process's last packet.
+    fn hear(&mut self, tick: u64) {
         self.alive_at = self.alive_at.max(tick);
     }
 
     /// The holder answered a welcome at this tick. Its first report may be a backlog, which confirms nothing.
     pub fn adopted(&mut self, opened_at: u64) {
         self.placed_at.clear();
-        self.confirm(opened_at);
+        self.hear(opened_at);
     }
 
     /// Call with each report that moves the cursor. The next holder will have to fetch all of it, so a turn ends only while it can.
@@ -174,7 +182,7 @@ impl Ownership {
     /// Notes that a process is asking for a hub. If that is the holder it is running, though it cannot confirm in.
     pub fn asks(&mut self, process: ProcessId, tick: u64) {
         if self.is_held_by(process) {
-            self.confirm(tick);
+            self.hear(tick);
         }
     }
 
@@ -211,17 +219,20 @@ impl Ownership {
         if is_vacant || self.holder.is_none_or(|holder| holder == process) {
             return Verdict::Admitted;
         }
-        let alive_at = self.alive_at;
+        let (alive_at, confirmed_at) = (self.alive_at, self.confirmed_at);
         let rival = self.rival(process, now);
         rival.waiting_since = rival.waiting_since.or(Some(now)).filter(|_| has_waiting);
         if alive_at <= rival.first_asked + ROUNDING {
             return Verdict::Wait;
         }
-        // A refusal ends a link, so one that comes again at the same hub has dialled again. And a hub may vouch for a
-        // holder for some seconds after that has died.
+        // A refusal ends a link, so one that comes again at the same hub has dialled again.
         let refused_at = *rival.refused_at.entry(hub).or_insert(now);
         let has_dialled_again = !request.is_first && now - refused_at >= ticks(REDIAL_EVERY);
-        rival.is_running |= has_dialled_again && alive_at - rival.first_asked >= ticks(OWNER_HOLD);
+        // A dead holder's last packets can come at any time, and its hub then vouches for it for some seconds. The first refusal is the
+        // first that they were heard of.
+        let has_lived_on = confirmed_at >= rival.first_asked + ticks(OWNER_HOLD)
+            || rival.refused_at.values().any(|&at| alive_at >= at + ticks(OWNER_HOLD));
+        rival.is_running |= has_dialled_again && has_lived_on;
         if rival.is_running {
             self.copied_at = Some(now);
         }
@@ -340,7 +351,7 @@ impl State {
         witness.spoke_at = witness.spoke_at.max(self.ticks.saturating_sub(ticks(transit)));
         for depot in witness.hears.clone() {
             if (depot as usize) < self.depots.len() && self.hubs_of_holder(depot).any(|it| it == hub) {
-                self.depots[depot as usize].ownership.confirm(self.ticks);
+                self.depots[depot as usize].ownership.hear(self.ticks);
             }
         }
     }

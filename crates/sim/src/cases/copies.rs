@@ -96,6 +96,26 @@ fn take_turns(latency: i64, seed: u64) -> anyhow::Result<World> {
     Ok(world)
 }
 
+/// It loses its disk just as the copy gets the place. Its 30 s begin once it has had a path for as long.
+#[test]
+fn a_depot_that_needs_a_config_takes_no_readings_in_its_copys_turn() {
+    let mut plan = calm(2, 2);
+    plan.weather.latency = 300;
+    let mut world = World::new(plan, false).unwrap();
+    world.run_for(60_000).unwrap();
+    let original = world.control.state.holder_of(0);
+    world.switch_on_copy(0, Some(world.now)).unwrap();
+    after(&mut world, Action::FeedCopy { depot: 0 }, 0);
+    while world.control.state.holder_of(0) == original {
+        world.run_for(1000).unwrap();
+    }
+    after(&mut world, Action::Wipe { depot: 0 }, 0);
+    after(&mut world, Action::Start { node: Node::Depot(0) }, 55_000);
+    assert!(!world.oracle.gaps.contains(&Gap::NoIntakeInCopysTurn));
+    world.run_for(8000).unwrap();
+    assert!(world.oracle.gaps.contains(&Gap::NoIntakeInCopysTurn));
+}
+
 /// The hub speaks far less often than the copy runs.
 #[test]
 fn a_copy_that_runs_briefly_raises_an_alarm_however_short_the_budget() {

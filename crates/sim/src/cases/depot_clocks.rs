@@ -9,6 +9,7 @@ use super::{after, calm};
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH, HOUR, YEAR};
 use crate::excursions::Rule;
+use crate::gap::Gap;
 use crate::oracle::Edit;
 use crate::pick;
 use crate::plan::Plan;
@@ -341,5 +342,17 @@ fn a_clock_that_is_days_ahead_is_overruled_though_the_root_boots_without_the_tim
         after(&mut world, Action::Start { node: hubs[1] }, 30_000 - second_hub_after);
         let lead = world.control.state.cursor(0).time - (EPOCH + world.now);
         assert!(lead.abs() < 5000, "its log is {lead} ms ahead, with {error} and {second_hub_after}");
+    }
+}
+
+/// Each start is under a week ahead of the log. One leap of the same size is refused.
+#[test]
+fn starts_with_ever_faster_clocks_pass_for_downtime_if_no_root_is_in_reach() {
+    for (errors, is_believed) in [(&[26 * HOUR, 8 * DAY][..], true), (&[8 * DAY], false)] {
+        let mut world = network();
+        after(&mut world, Action::Cut { node: DEPOT, other: None, delay: None, deaf: false, mute: false }, 1000);
+        errors.iter().for_each(|&error| after(&mut world, Action::Reboot { depot: 0, error }, 30_000));
+        assert_eq!(world.oracle.gaps.contains(&Gap::FastClockPassesForDowntime), is_believed);
+        assert_eq!(world.sites[0].refusing_since.is_none(), is_believed);
     }
 }

@@ -96,6 +96,20 @@ fn a_hub_that_vouches_for_a_holder_just_after_its_death_raises_no_alarm() {
     assert_eq!(ownership.copied_at, None);
 }
 
+#[test]
+fn a_holder_that_is_only_heard_raises_the_alarm_once_that_has_outlasted_any_last_packet() {
+    let mut ownership = held_by(1);
+    ask(&mut ownership, 0, 2, true, 100);
+    let mut raises_alarm = |now| {
+        ownership.hear(now);
+        assert_eq!(ask(&mut ownership, 0, 2, true, now), Verdict::Copy);
+        ownership.copied_at.is_some()
+    };
+    let late = 100 + ticks(OWNER_HOLD);
+    assert!(!raises_alarm(late) && !raises_alarm(late + ticks(REDIAL_EVERY)));
+    assert!(raises_alarm(late + ticks(OWNER_HOLD)));
+}
+
 /// A hub may pass on a request from before the turn in which those readings counted.
 #[test]
 fn a_rival_is_owed_no_turn_once_it_says_that_nothing_waits() {
