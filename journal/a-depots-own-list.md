@@ -14,7 +14,7 @@ The last is what we do. Events are a function of the log, so the follower gets w
 It reads in slices of 100,000 readings, between other work.
 
 **Notes** go by the relay that already carries moved sensors' readings, and are sent until the roots answer. The roots drop a repeat of the same words by the same name, so "once" needs no more state, and after a restore all are sent again.
-They are not in the log, since a rebase would then have to carry them over.
+They are not in the log, since a rebase would then have to carry them over. [They are now](notes-in-the-log.md).
 
 **The siren** is sent the state, not the changes. So a restart, a lost reply and a slow receiver all need the same thing: the newest list again. Each receiver has a task of its own.
 

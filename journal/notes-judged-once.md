@@ -45,7 +45,7 @@ and the search for windows that some page rests on.
 ## A note's way up
 
 While the budget had nothing to spare, a note shared an eighth of its hub's share with the depots' comparisons. Under a limit of 0.6% that let one through in 75 s, and some never went.
-Short notes now have a pace of their own, half of the share. The plan is `a-note-never-gets-through-a-low-limit-5000551`. A long note still waits for room to spare.
+Short notes now have a pace of their own, half of the share. The plan is `a-note-never-gets-through-a-low-limit-5000551`. A long note still waits for room to spare. [Bundles](notes-in-the-log.md#bundles) came later.
 
 ## The same words on two parts of a run
 

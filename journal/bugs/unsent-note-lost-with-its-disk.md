@@ -1,6 +1,6 @@
 # An unsent note is lost with its depot's disk
 
-It is [open](../../docs/known-issues/lost-or-doubled/an-unsent-note-is-lost-with-its-depots-disk.md), and no fix has been tried.
+**Fixed in 0.6.0,** by [putting notes in the log](../notes-in-the-log.md), for a depot that reaches a hub. What follows is from before that.
 
 **Found by** a review of what the documents called limits.
 

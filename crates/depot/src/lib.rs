@@ -56,7 +56,7 @@ mod trust;
 mod upload;
 mod welcome;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -207,8 +207,7 @@ pub struct Depot<L> {
     releasing: Releasing,
     /// The link on which it was last told that it is retired, and the restore id of the roots that said so.
     farewell: Option<(tiertrack_protocol::Conn, u64)>,
-    /// The notes that are on their way, by the ids of their messages. Each has any reply, with the restore id of the roots that gave it.
-    note_replies: BTreeMap<u64, Option<(u64, Option<tiertrack_protocol::relay::Outcome>)>>,
+    note_mail: local::NoteMail,
     revival: revival::Revival,
     /// The roots' last word on claims, with the id of the message that it answers, until intake takes it.
     heard_claims: Option<(u64, tiertrack_protocol::claims::Claims)>,
@@ -295,7 +294,7 @@ impl<L: Log> Depot<L> {
             answering: Answering::default(),
             releasing: Releasing::default(),
             farewell: None,
-            note_replies: BTreeMap::new(),
+            note_mail: Default::default(),
             revival: Default::default(),
             heard_claims: None,
             heard_list: None,

@@ -96,6 +96,7 @@ impl<L: Log> Depot<L> {
         let is_timely = self.parents.clock(session.conn).is_some_and(|(_, is_timely)| is_timely);
         tip.facts.released > cursor.released
             || tip.facts.pending.count() != cursor.pending
+            || self.note_mail.has_logged_since(cursor.time)
             || self.log_id() != cursor.log
             || self.log.damaged_files() != cursor.damaged_files
             || self.clock.wall_error(now, is_timely, cursor.clock_error) != cursor.clock_error

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tiertrack_protocol::message::{Delivery, HubToDepot, HubToRoot};
+use tiertrack_protocol::notes::BUNDLE_BYTES;
 use tiertrack_protocol::relay::{Body, CoveredLog, Outcome, Parcel, Point, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{RELAY_TIMEOUT, WIRED_LOSS};
@@ -20,7 +21,7 @@ const MOST_LOOKUPS: usize = 8;
 const SHARES: u64 = 4;
 /// While it has none, small ones go up at one part in this many of that share. A busy network may have none for days.
 const TRICKLE: u64 = 8;
-/// Short notes may stop a page, so they do not queue for that trickle: they have one part in this many to themselves.
+/// Notes may stop a page, so they do not queue for that trickle: they have one part in this many to themselves.
 const NOTES_PART: u64 = 2;
 /// A parcel that has not gone up by now would be answered too late. Its depot is told, and sends a small one next.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -154,12 +155,13 @@ impl Hub {
         let (clock, has_spare) = (self.clock, self.has_spare_budget());
         while self.relay.waiting.pop_front_if(|it| clock - it.0 > RELAY_TIMEOUT).is_some() {}
         let may_send = clock >= self.relay.next_at && self.uplink.is_free();
-        let room_from = |next_at: Mono| match has_spare {
+        let room_from = |next_at: Mono, small: usize| match has_spare {
             true => Parcel::MOST_BYTES,
-            false if clock >= next_at => Parcel::SMALL_BYTES,
+            false if clock >= next_at => small,
             false => 0,
         };
-        let (for_parcels, for_notes) = (room_from(self.relay.next_trickle_at), room_from(self.relay.next_note_at));
+        let for_parcels = room_from(self.relay.next_trickle_at, Parcel::SMALL_BYTES);
+        let for_notes = room_from(self.relay.next_note_at, BUNDLE_BYTES);
         let (mut messages, mut size) = (Vec::new(), 0);
         for (at, from, message) in std::mem::take(&mut self.relay.waiting) {
             let is_owed = message.is_reply() && self.relay.asked.iter().any(|it| (it.1, it.2) == (from, message.id));

@@ -3,10 +3,13 @@
 //! A note may arrive any number of times, by any way, with others' notes in between, and is listed once. It is known by its author and
 //! its words, unless it says when its author last saw the list. One who has seen their own note there, and writes it again, means another.
 
+use std::collections::HashSet;
+
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Millis, RuleId, Time};
 
 use crate::END_OF_TIME;
+use crate::relay::Parcel;
 use crate::timing::CLOCKS_AGREE;
 
 /// In characters.
@@ -17,6 +20,11 @@ const MOST_NOTES: usize = 200;
 const MOST_NOTES_A_TOKEN: usize = MOST_NOTES / 2;
 /// In bytes. No id, and no name of a sensor, rule or token, is as long.
 const LONGEST_NAME: usize = 1024;
+/// The notes that a depot sends together take up to this, and then travel even while the budget has nothing to spare. It is about 25 in the same
+/// words, or the longest in ASCII. Their signature takes nearly as much again.
+pub const BUNDLE_BYTES: usize = 1200;
+/// What a note's times take.
+const TIMES_BYTES: usize = 24;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Acknowledgement {
@@ -120,7 +128,7 @@ impl DepotNote {
 
     /// In bytes, roughly.
     pub fn size(&self) -> usize {
-        self.names().iter().map(|name| name.len()).sum::<usize>() + self.acknowledgement.note.len() + 24
+        self.names().iter().map(|name| name.len()).sum::<usize>() + self.acknowledgement.note.len() + TIMES_BYTES
     }
 
     pub fn is_sound(&self) -> bool {
@@ -130,4 +138,16 @@ impl DepotNote {
                 .all(|time| (0..END_OF_TIME).contains(time))
             && Acknowledgement::check_words(&self.acknowledgement.note).is_ok()
     }
+}
+
+/// In bytes, roughly. The wire deflates them, so a text that they share counts once. The very longest note fills a message.
+pub fn size_together(notes: &[DepotNote]) -> usize {
+    let texts = notes.iter().flat_map(|it| it.names().into_iter().chain([&*it.acknowledgement.note]));
+    let bytes = HashSet::<&str>::from_iter(texts).into_iter().map(str::len).sum::<usize>();
+    (bytes + notes.len() * TIMES_BYTES).min(Parcel::MOST_BYTES)
+}
+
+/// One that is longer than a bundle goes alone.
+pub fn can_go_together(notes: &[DepotNote]) -> bool {
+    notes.len() == 1 || (!notes.is_empty() && size_together(notes) <= BUNDLE_BYTES)
 }

@@ -10,7 +10,7 @@ use tiertrack_series::{Decoder, Encoder};
 
 use crate::claims::{self, Claims};
 use crate::lists::{ListDifference, ListDigests};
-use crate::notes::DepotNote;
+use crate::notes::{self, DepotNote};
 use crate::signing::{Author, Hash, Notary, Purpose, Signature, hash_of, is_of_usual_size};
 use crate::validate::LONGEST_NAME;
 use crate::{Cursor, END_OF_TIME};
@@ -35,8 +35,8 @@ pub enum Body {
     Pass(Parcel),
     /// Runs of outcomes, in the parcel's order. There are none if it could not be delivered.
     Reply(Vec<(Outcome, u16)>),
-    /// For the root itself, so `peer` means nothing. The reply has one outcome.
-    Note(Box<DepotNote>),
+    /// For the root itself, so `peer` means nothing. The reply has an outcome for each. A signature costs as much as dozens of them.
+    Notes(Vec<DepotNote>),
     /// For the root too. It answers with the claims that stand for these sensors.
     Claim(Claims),
     /// Asks the root for the claims of the depot's next sensors, in order of name.
@@ -67,14 +67,23 @@ pub struct Signed {
 /// Each stands for the [`Body`] of the same name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum DepotWord {
-    Note(Box<DepotNote>),
+    Notes(Vec<DepotNote>),
     Claim(Claims),
+}
+
+impl DepotWord {
+    fn size(&self) -> usize {
+        match self {
+            DepotWord::Notes(all) => notes::size_together(all),
+            DepotWord::Claim(all) => all.iter().map(claims::size).sum(),
+        }
+    }
 }
 
 impl From<DepotWord> for Body {
     fn from(word: DepotWord) -> Body {
         match word {
-            DepotWord::Note(note) => Body::Note(note),
+            DepotWord::Notes(notes) => Body::Notes(notes),
             DepotWord::Claim(claims) => Body::Claim(claims),
         }
     }
@@ -83,7 +92,7 @@ impl From<DepotWord> for Body {
 impl Body {
     /// A note and a claim leave something behind for good. So does a pass, but a tight budget cannot afford to sign those.
     pub fn needs_signature(&self) -> bool {
-        matches!(self, Body::Note(_) | Body::Claim(_))
+        matches!(self, Body::Notes(_) | Body::Claim(_))
     }
 
     /// In bytes, roughly.
@@ -97,12 +106,13 @@ impl Body {
             Body::Compare(digests) => 20 * (1 + digests.parts.len()),
             // It only ever comes down, and one that a depot sends is too large to pass on.
             Body::Listed(_) => Parcel::MOST_BYTES + 1,
-            // The very longest goes alone.
-            Body::Note(note) => note.size().min(Parcel::MOST_BYTES),
+            Body::Notes(all) => notes::size_together(all),
             // A signature may make it go alone, but never keeps it from going.
             Body::Signed(signed) => {
-                let bare = Body::from(signed.word.clone()).size();
-                let most = if bare <= Parcel::SMALL_BYTES { Parcel::SMALL_BYTES } else { Parcel::MOST_BYTES.max(bare) };
+                let bare = signed.word.size();
+                let small =
+                    if let DepotWord::Notes(_) = signed.word { notes::BUNDLE_BYTES } else { Parcel::SMALL_BYTES };
+                let most = if bare <= small { small } else { Parcel::MOST_BYTES.max(bare) };
                 most.min(bare + signed.signature.signer.len() + signed.signature.bytes.len())
             }
         }
@@ -110,7 +120,7 @@ impl Body {
 
     fn is_bounded(&self) -> bool {
         match self {
-            Body::Note(note) => note.is_sound(),
+            Body::Notes(all) => notes::can_go_together(all) && all.iter().all(DepotNote::is_sound),
             Body::Signed(signed) => {
                 signed.depot.len() <= LONGEST_NAME
                     && is_of_usual_size(&signed.signature)
@@ -190,13 +200,13 @@ impl Relayed {
     }
 
     pub fn is_note(&self) -> bool {
-        matches!(&self.body, Body::Signed(signed) if matches!(signed.word, DepotWord::Note(_)))
+        matches!(&self.body, Body::Signed(signed) if matches!(signed.word, DepotWord::Notes(_)))
     }
 
     /// As it leaves its depot.
     pub fn signed_by(self, depot: &dyn Notary) -> Relayed {
         let word = match self.body {
-            Body::Note(note) => DepotWord::Note(note),
+            Body::Notes(notes) => DepotWord::Notes(notes),
             Body::Claim(claims) => DepotWord::Claim(claims),
             _ => return self,
         };

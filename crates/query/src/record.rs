@@ -101,6 +101,8 @@ pub enum Record {
     /// The last so many readings that count, which are those of its batch, were first logged under this version of the fleet.
     /// No value depends on it.
     TakenUnder { fleet: Version, readings: u32 },
+    /// A note that someone wrote on an excursion here, in JSON that only the depot reads. No value depends on it.
+    Note(Box<str>),
 }
 
 /// Why a reading is pending.

@@ -1,18 +1,20 @@
 //! The people at the depots. They see each depot's own list of excursions, and write notes on it, with or without an uplink.
 //!
-//! At rest that list must be the roots', and each note that the depot's disk still has must be at the roots once.
+//! At rest that list must be the roots', and each note that the depot's disk or its log still has must be at the roots once. They must list no note that nobody wrote.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use tiertrack_depot::{FOLLOW_EVERY, Listing, LocalExcursions, NoteError, SideFiles};
 use tiertrack_protocol::notes::GivenNote;
-use tiertrack_query::{DepotId, Extent, SensorNo, Time};
+use tiertrack_query::{DepotId, Extent, Log, Record, Time};
 use tiertrack_root::{Acknowledgement, Excursion, ExcursionId};
 
 use crate::clock::{EPOCH, Instant};
+use crate::disk::Disk;
 use crate::explanations::Unless;
 use crate::pick;
 use crate::plan::Plan;
@@ -39,12 +41,39 @@ pub struct Files {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Promised {
     id: String,
-    sensor: SensorNo,
+    sensor: String,
     rule: String,
     start: Time,
     by: String,
     words: String,
     at: Time,
+}
+
+impl Files {
+    fn take_from(disk: &mut Disk) -> Files {
+        Files { is_full: disk.full, ..std::mem::take(&mut disk.side_files) }
+    }
+}
+
+impl Promised {
+    fn is(&self, note: &Acknowledgement) -> bool {
+        (&self.by, &self.words, self.at) == (&note.by, &note.note, note.at)
+    }
+}
+
+/// Those that have a record in a log, whichever disk first had it.
+fn notes_in(log: &Disk) -> Result<Vec<Acknowledgement>> {
+    let mut texts = Vec::new();
+    log.batches(-1, Time::MAX, &mut |_, batch| {
+        texts.extend(
+            batch.others.iter().filter_map(|it| if let Record::Note(text) = it { Some(text.clone()) } else { None }),
+        );
+        ControlFlow::Continue(())
+    })?;
+    let read = |text: &str| {
+        serde_json::from_value(serde_json::from_str::<serde_json::Value>(text)?["note"]["acknowledgement"].take())
+    };
+    Ok(texts.iter().map(|text| read(text)).collect::<Result<_, _>>()?)
 }
 
 impl SideFiles for Files {
@@ -59,6 +88,11 @@ impl SideFiles for Files {
         self.contents.insert(name.into(), bytes.into());
         Ok(())
     }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        self.contents.remove(name);
+        Ok(())
+    }
 }
 
 pub struct Staff {
@@ -67,11 +101,19 @@ pub struct Staff {
     look_at: Instant,
     /// Whether they write notes unasked.
     pub is_busy: bool,
+    /// On any of their depot's disks.
+    written: BTreeSet<Promised>,
 }
 
 impl Staff {
     pub fn new(seed: u64, depot: usize) -> Staff {
-        Staff { rng: Rng::with_seed(seed ^ 0x57_aff0 ^ (depot as u64) << 32), list: None, look_at: 0, is_busy: true }
+        Staff {
+            rng: Rng::with_seed(seed ^ 0x57_aff0 ^ (depot as u64) << 32),
+            list: None,
+            look_at: 0,
+            is_busy: true,
+            written: BTreeSet::new(),
+        }
     }
 }
 
@@ -87,27 +129,38 @@ impl Site {
     pub fn listing(&self) -> Option<&Listing> {
         self.staff.list.as_ref()?.listing()
     }
-
-    pub fn write_note(&mut self, id: &str, given: &Acknowledgement) -> Result<Acknowledgement, NoteError> {
-        let (list, process) = self.staff.list.as_mut().zip(self.process.as_mut()).expect("it is running");
-        let (files, Acknowledgement { by, at, note }) = (&mut process.log_mut().side_files, given.clone());
-        let kept = list.acknowledge(&[id.into()], &GivenNote { by, at, note, seen_at: None }, files)?;
-        let noted = list.listing().and_then(|all| all.excursions().find(|it| it.id == id)).expect("it took the note");
-        let (sensor, rule, start) = (noted.sensor, noted.rule.name.clone(), noted.extent.start);
-        let (by, words) = (given.by.clone(), given.note.clone());
-        files.promised.insert(Promised { id: id.into(), sensor, rule, start, by, words, at: kept.at });
-        Ok(kept)
-    }
 }
 
 impl World {
+    pub fn write_note(
+        &mut self,
+        depot: usize,
+        id: &str,
+        given: &Acknowledgement,
+    ) -> Result<Acknowledgement, NoteError> {
+        let site = &mut self.sites[depot];
+        let (list, process) = site.staff.list.as_mut().zip(site.process.as_mut()).expect("it is running");
+        let (mut files, Acknowledgement { by, at, note }) = (Files::take_from(process.log_mut()), given.clone());
+        let (now, note) = (site.clock.now(self.now), GivenNote { by, at, note, seen_at: None });
+        let kept = list.acknowledge((process, now), &[id.into()], &note, &mut files);
+        process.log_mut().side_files = files;
+        let kept = kept?;
+        let (listing, GivenNote { by, note: words, .. }) = (list.listing().expect("it took the note"), note);
+        let noted = listing.excursions().find(|it| it.id == id).expect("it took the note");
+        let (sensor, rule, start) = (listing.name_of(noted.sensor).into(), noted.rule.name.clone(), noted.extent.start);
+        let promised = Promised { id: id.into(), sensor, rule, start, by, words, at: kept.at };
+        site.staff.written.insert(promised.clone());
+        process.log_mut().side_files.promised.insert(promised);
+        Ok(kept)
+    }
+
     /// Call before each step of a depot.
     pub fn attend(&mut self, depot: usize) -> Result<()> {
         let (at, site) = (self.now, &mut self.sites[depot]);
         let Some(process) = site.process.as_mut().filter(|_| self.plan.has_staff && site.staff.look_at <= at) else {
             return Ok(());
         };
-        let mut files = Files { is_full: process.log().full, ..std::mem::take(&mut process.log_mut().side_files) };
+        let mut files = Files::take_from(process.log_mut());
         let list = match &mut site.staff.list {
             Some(list) => list,
             none => none.insert(LocalExcursions::open(&format!("d{depot}"), &mut files)?),
@@ -121,7 +174,7 @@ impl World {
         let listed = Vec::from_iter(list.listing().filter(|_| is_moved).into_iter().flat_map(Listing::excursions));
         let Some(id) = rng.choice(listed).map(|it| it.id.clone()) else { return Ok(()) };
         let (by, note) = (pick(rng, &STAFF).into(), pick(rng, &["seen", "moved"]).into());
-        match site.write_note(&id, &Acknowledgement { by, at: EPOCH + at, note }) {
+        match self.write_note(depot, &id, &Acknowledgement { by, at: EPOCH + at, note }) {
             Ok(_) | Err(NoteError::Disk(_)) => Ok(()),
             Err(error) => bail!("a depot refused a note: {error}"),
         }
@@ -163,13 +216,26 @@ impl World {
         if let Some(id) = ours.keys().chain(theirs.keys()).find(|&id| ours.get(id) != theirs.get(id)) {
             bail!("a depot's list is not the roots': {id} is {:?}, not {:?}", ours.get(id), theirs.get(id));
         }
-        let promised = &site.log().side_files.promised;
-        for Promised { id, sensor, rule, start, by, words, at } in promised {
+        for (id, it) in at_root.values() {
+            let is_written = |note| {
+                self.sites
+                    .iter()
+                    .flat_map(|it| &it.staff.written)
+                    .any(|it| it.sensor == name_of(id.sensor) && it.is(note))
+            };
+            let invented = it.notes().find(|note| is_staffs(note) && !is_written(note));
+            ensure!(invented.is_none(), "the roots list a note that nobody wrote: {invented:?}, on {id:?}");
+        }
+        let (written, logged) = (&site.staff.written, notes_in(site.log())?);
+        let is_held =
+            |it: &&Promised| site.log().side_files.promised.contains(it) || logged.iter().any(|note| it.is(note));
+        for Promised { id, sensor, rule, start, by, words, at } in written.iter().filter(is_held) {
             let is_it = |it: &&Acknowledgement| (&it.by, &it.note) == (by, words);
             // The same words may have been written on another part of the run, when the depot had it in parts. That is another note.
             let is_another = |note: &Acknowledgement| {
-                let is_elsewhere = |it: &Promised| it.id != *id && (&it.by, &it.words, it.at) == (by, words, note.at);
-                note.at != *at && promised.iter().any(is_elsewhere)
+                let is_elsewhere =
+                    |it: &Promised| it.id != *id && (&it.sensor, &it.rule) == (sensor, rule) && it.is(note);
+                note.at != *at && written.iter().any(is_elsewhere)
             };
             let copies = at_root.get(id).map(|it| {
                 let all = Vec::from_iter(it.1.notes().filter(is_it));
@@ -178,7 +244,7 @@ impl World {
             });
             // The roots may have the run under another id, or not at all if it was of readings that have not counted so.
             let is_its_run = |(id, it): &&(ExcursionId, &Excursion)| {
-                (name_of(id.sensor), &record.rule(id.rule).name) == (name_of(*sensor), rule)
+                (name_of(id.sensor), &record.rule(id.rule).name) == (sensor, rule)
                     && (it.start(*id)..it.end.unwrap_or(Time::MAX)).contains(start)
             };
             // If so, they may have this id for the same run under another version of its rule. The depot must agree on which has the note.
@@ -197,6 +263,12 @@ impl World {
             ensure!(
                 others.is_empty() || others.iter().any(|it| it.1.notes().any(|it| is_it(&it))),
                 "a depot's note is not on its run at the roots: {id}, {others:?}"
+            );
+            let is_shown =
+                || state.audit().any(|it| it.what.contains(sensor) && it.what.ends_with(&format!("for {by}: {words}")));
+            ensure!(
+                copies.is_some() || !others.is_empty() || is_shown(),
+                "a depot's note is nowhere at the roots: on {id}"
             );
             let is_kept = listing.notes_on(id).any(|it| is_it(&it)) || listing.excursions().all(|it| it.id != *id);
             ensure!(is_kept, "a depot has lost a note: on {id}");

@@ -127,7 +127,7 @@ impl Listing {
     pub fn unsent_notes(&self) -> usize {
         let shown = self.shown.as_ref().map(|_| BTreeSet::from_iter(self.excursions().map(|it| &it.id)));
         let notes = self.notes.iter().filter(|(id, _)| shown.as_ref().is_none_or(|shown| shown.contains(id)));
-        notes.flat_map(|(_, notes)| notes).filter(|kept| kept.taken_by != Some(self.restore_id)).count()
+        notes.flat_map(|(_, notes)| notes).filter(|kept| kept.is_unsent(self.restore_id)).count()
     }
 
     pub fn name_of(&self, sensor: SensorNo) -> &str {

@@ -25,7 +25,8 @@ use self::comparing::Comparing;
 pub(crate) use self::former_ids::FormerIds;
 pub use self::listing::Listing;
 pub use self::notes::NoteError;
-use self::notes::Notes;
+pub(crate) use self::notes::NoteMail;
+use self::notes::{Book, Notes};
 pub use self::record::LocalExcursion;
 use self::record::Record;
 use super::Depot;
@@ -38,8 +39,8 @@ const LOOK_BACK: Millis = 86_400_000;
 const SLICE: u64 = 100_000;
 /// It is saved after this much log time, or this many readings, so that a restart is up to date in a few slices.
 const SAVE_AFTER: (Millis, u64) = (3_600_000, 3 * SLICE);
-/// A list of another format is made afresh. Raise this whenever [`Progress`] changes.
-const FORMAT: u8 = 6;
+/// A list of another format is made afresh. Raise this whenever [`Progress`] or [`Book`] changes. The notes are then those that the log still has.
+const FORMAT: u8 = 7;
 const LIST_FILE: &str = "excursions";
 
 /// Small files beside the log.
@@ -49,6 +50,9 @@ pub trait SideFiles {
 
     /// Atomically and durably.
     fn replace(&mut self, name: &str, bytes: &[u8]) -> io::Result<()>;
+
+    /// It need not be there.
+    fn remove(&mut self, name: &str) -> io::Result<()>;
 }
 
 /// The list, as of a place in the log.
@@ -97,7 +101,7 @@ impl LocalExcursions {
             let (rest, sum) = bytes.split_last_chunk()?;
             postcard::from_bytes(rest.strip_prefix(&[FORMAT])?).ok().filter(|_| xxh3_64(rest).to_le_bytes() == *sum)
         };
-        let progress: Progress = files.read(LIST_FILE).ok().flatten().and_then(read).unwrap_or_default();
+        let (progress, book): (Progress, Book) = files.read(LIST_FILE)?.and_then(read).unwrap_or_default();
         let saved = (progress.place.map_or(-1, |it| it.0), progress.rules.clone(), 0);
         Ok(LocalExcursions {
             name: name.into(),
@@ -106,7 +110,7 @@ impl LocalExcursions {
             ahead_of_clock: Arc::default(),
             awaiting_a_reading: Arc::default(),
             listing: None,
-            notes: Notes::open(files)?,
+            notes: Notes::open(book, files)?,
             comparing: Comparing::default(),
             saved,
         })
@@ -120,7 +124,11 @@ impl LocalExcursions {
     /// Does one slice of work, and returns whether there is more. A step of the depot must follow, which sends any notes.
     pub fn tend<L: Log>(&mut self, depot: &mut Depot<L>, now: Now, files: &mut dyn SideFiles) -> io::Result<bool> {
         self.progress.roots_time = depot.clock.roots_time(now.mono).unwrap_or(self.progress.roots_time);
-        self.notes.send(depot, (now.mono, &self.progress.record), files);
+        self.notes.tend(depot, now, &self.progress.record);
+        if self.notes.is_unsaved() {
+            // Failing this, they are only sent once more.
+            self.save(files).ok();
+        }
         let has_more = self.follow(depot, now)?;
         if !has_more && let Some(follower) = &self.follower {
             // A siren must not wait for a disk that fails to give those.
@@ -137,8 +145,9 @@ impl LocalExcursions {
     }
 
     /// Adds a note to all of these, or to none, and returns it as the first of them keeps it. It is on disk by then.
-    pub fn acknowledge(
+    pub fn acknowledge<L: Log>(
         &mut self,
+        (depot, now): (&mut Depot<L>, Now),
         ids: &[String],
         given: &GivenNote,
         files: &mut dyn SideFiles,
@@ -147,20 +156,38 @@ impl LocalExcursions {
             let listing = self.listing.as_ref()?;
             let it = listing.excursions().find(|it| it.id == *id)?;
             let listed_to = self.progress.place.map_or(it.listed_at, |place| place.0);
+            // A reading may be dated ahead.
+            let newest = depot.numbering.relabels.newest(it.sensor, &depot.log.tip().last).map(|it| it.time);
+            // One that is yet to be confirmed will be so under the rule that is in force.
+            let in_force = || {
+                let layout = &depot.numbering.layout;
+                let rules = layout.monitors.iter().filter(|it| it.terms.ended.is_none()).map(|it| it.rule);
+                rules.filter(|&rule| layout.site.rule(rule).is_some_and(|own| own.name == it.rule.name)).max()
+            };
             Some(DepotNote {
                 excursion: id.clone(),
                 sensor: listing.name_of(it.sensor).to_owned(),
                 rule: it.rule.name.clone(),
-                rule_id: self.progress.record.rule_of(id),
+                rule_id: self.progress.record.rule_of(id).or_else(in_force),
                 from: it.extent.start,
-                to: it.extent.end.unwrap_or(given.at),
+                to: it.extent.end.unwrap_or(given.at.max(newest.unwrap_or(0)).max(it.extent.start)),
                 listed_to,
                 acknowledgement: given.as_listed(),
                 sight: it.sight(listed_to, (given.at - given.counts_at()).max(given.is_dated_by_author().into())),
             })
         };
         let notes = ids.iter().map(|id| note_for(id).ok_or_else(|| NoteError::Unknown(id.clone())));
-        let kept = self.notes.add(notes.collect::<Result<_, _>>()?, (given, self.progress.roots_time), files)?;
+        let (notes, before) = (notes.collect::<Result<_, _>>()?, self.notes.all());
+        let (kept, is_news) = self.notes.add(notes, (given, self.progress.roots_time))?;
+        // A depot whose log can take nothing yet must still let someone answer its siren.
+        let is_logged = self.notes.log_unsent(depot, now);
+        if let Err(error) = self.save(files)
+            && is_news
+            && !is_logged
+        {
+            self.notes.go_back_to(before);
+            return Err(error.into());
+        }
         self.listing.iter_mut().for_each(|listing| listing.notes = self.notes.all());
         Ok(kept.unwrap_or_else(|| given.as_listed()))
     }
@@ -169,6 +196,10 @@ impl LocalExcursions {
         let (log, layout) = (&depot.log, &depot.numbering.layout);
         // A config of an earlier release has no names.
         let has_names = layout.monitors.iter().all(|monitor| layout.site.rule(monitor.rule).is_some());
+        if !depot.is_admitted() {
+            // A list without a log is what is left of another disk, whose sensors may have had other numbers.
+            (self.progress.record, self.progress.place) = Default::default();
+        }
         if !depot.is_admitted() || !has_names || depot.is_rebasing() {
             self.follower = None;
             return Ok(false);
@@ -235,15 +266,14 @@ impl LocalExcursions {
         }
         if !has_more {
             Record::review(&mut progress.record, (&self.name, depot), (time, &tip), depot.date(now));
-            if let Some((roots, ahead)) = self.comparing.tend(depot, now.mono, (&progress.record, time))
-                && let earlier = progress.record.clone()
-                && Record::adopt(&mut progress.record, (&self.name, depot), &roots, &ahead)
-            {
-                self.notes.rename(progress.record.renamed_since(&earlier, &depot.numbering));
-                Record::review(&mut progress.record, (&self.name, depot), (time, &tip), depot.date(now));
-                progress.record.open().for_each(|(sensor, rule, _)| follower.expect_end(rule, sensor));
-                // The log would not give that again, so it is saved at once.
-                self.saved.2 = SAVE_AFTER.1;
+            if let Some((roots, ahead)) = self.comparing.tend(depot, now.mono, (&progress.record, time)) {
+                if Record::adopt(&mut progress.record, (&self.name, depot), &roots, &ahead) {
+                    Record::review(&mut progress.record, (&self.name, depot), (time, &tip), depot.date(now));
+                    progress.record.open().for_each(|(sensor, rule, _)| follower.expect_end(rule, sensor));
+                    // The log would not give that again, so it is saved at once.
+                    self.saved.2 = SAVE_AFTER.1;
+                }
+                self.notes.follow_runs(&progress.record, &depot.numbering);
             }
         }
         (progress.place, progress.rules, self.follower) = (Some((time, digest)), rules, Some(follower));
@@ -289,10 +319,17 @@ impl LocalExcursions {
             return;
         }
         self.saved = (time, rules.clone(), 0);
-        let mut bytes = postcard::to_extend(&self.progress, vec![FORMAT]).expect("a list can be serialised");
+        self.save(files).ok();
+    }
+
+    fn save(&mut self, files: &mut dyn SideFiles) -> io::Result<()> {
+        let saved = (&self.progress, self.notes.for_saving());
+        let mut bytes = postcard::to_extend(&saved, vec![FORMAT]).expect("a list can be serialised");
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        if let Err(error) = files.replace(LIST_FILE, &bytes) {
-            tracing::warn!(%error, "cannot save the list of excursions");
-        }
+        files
+            .replace(LIST_FILE, &bytes)
+            .inspect_err(|error| tracing::warn!(%error, "cannot save the list of excursions"))?;
+        self.notes.drop_earlier_file(files);
+        Ok(())
     }
 }

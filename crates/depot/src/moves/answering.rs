@@ -61,7 +61,7 @@ impl<L: Log> Depot<L> {
         let outcome = self.check_can_settle().and_then(|()| match &message.body {
             Body::Reply(runs) => self.hear_reply(now, (message.peer, message.id), runs),
             Body::Pass(_)
-            | Body::Note(_)
+            | Body::Notes(_)
             | Body::Claim(_)
             | Body::Signed(_)
             | Body::WantClaims { .. }

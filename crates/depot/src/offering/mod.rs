@@ -236,6 +236,8 @@ impl<L: Log> Depot<L> {
                 queue.is_foreign = !config.layout.accounts_for(heard.lineage);
             }
         }
+        // A note names its sensor, so it means the same under any fleet.
+        self.note_mail.offer(batch);
         if queue.is_foreign {
             queue.passed_over.get_or_insert((batch.logged_at, self.numbering.fingerprint));
             return Ok(());

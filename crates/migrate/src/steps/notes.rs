@@ -5,7 +5,19 @@ use tiertrack_query::Time;
 use super::{Step, Steps};
 use crate::{Error, Value};
 
-pub const STEPS: Steps = &[("Excursion", Step::Rewrite(keep_note_dates))];
+pub const STEPS: Steps = &[
+    ("Excursion", Step::Rewrite(keep_note_dates)),
+    ("Body", Step::Rewrite(bundle)),
+    ("DepotWord", Step::Rewrite(bundle)),
+];
+
+/// Each note went to the roots alone.
+fn bundle(body: &mut Value) -> Result<(), Error> {
+    if let Some(note) = body.of_variant("Note") {
+        *body = Value::variant("Notes", Value::List(vec![note.clone()]));
+    }
+    Ok(())
+}
 
 /// To judge them needs the catalog, so `State::end_release_0_5` sees to that.
 fn keep_note_dates(excursion: &mut Value) -> Result<(), Error> {

@@ -25,11 +25,11 @@ impl State {
                 }
                 continue;
             }
-            if let Body::Note(note) = &message.body {
+            if let Body::Notes(notes) = &message.body {
                 // A depot that has been let go has no hub of its own.
-                let outcome =
-                    (self.hub_of(from) == Some(hub) || self.is_let_go(from)).then(|| self.take_depot_note(from, note));
-                self.tell(hub, RootToHub::relayed(from, message.reply(outcome.as_slice()), None));
+                let is_its_hub = self.hub_of(from) == Some(hub) || self.is_let_go(from);
+                let outcomes = if is_its_hub { self.take_depot_notes(from, notes) } else { Vec::new() };
+                self.tell(hub, RootToHub::relayed(from, message.reply(&outcomes), None));
                 continue;
             }
             if let Body::Claim(_) | Body::WantClaims { .. } | Body::Claims(_) = message.body {

@@ -127,8 +127,9 @@ struct Stretch {
 
 #[derive(Default)]
 pub struct Judge {
-    /// The last round's instant, time and version of the state.
-    last: (Instant, Time, u64),
+    /// The last round's instant and time.
+    last: (Instant, Time),
+    coverage: BTreeMap<String, Option<Time>>,
     stretches: BTreeMap<(QueryId, Group), Vec<Stretch>>,
     /// Since when each trouble has been seen in every round, with no alarm, and the longest that it has had to wait.
     unraised: BTreeMap<Trouble, (Instant, Millis)>,
@@ -143,10 +144,12 @@ pub struct Judge {
 
 impl Judge {
     pub fn check_round(&mut self, verdicts: &Verdicts, scene: &Scene) -> Result<()> {
-        let (watched, &Answers { time, version, .. }) = (scene.watched(), scene.answers);
-        let last = std::mem::replace(&mut self.last, (scene.at, time, version));
-        if version <= last.2 || time < last.1 {
-            // The roots have been restored, or their time has stepped back.
+        let (watched, time) = (scene.watched(), scene.answers.time);
+        let last = std::mem::replace(&mut self.last, (scene.at, time));
+        let coverage = scene.answers.sources.iter().map(|it| (it.depot.to_string(), it.covered_to));
+        let before = std::mem::replace(&mut self.coverage, coverage.collect());
+        // In an epoch coverage goes back, and the roots forget when depots first reported after their backup.
+        if time < last.1 || self.coverage.iter().any(|(depot, to)| before.get(depot).is_some_and(|it| to < it)) {
             self.stretches.clear();
         }
         let follows_on = scene.at - last.0 <= LONGEST_GAP && (0..=LONGEST_GAP).contains(&(time - last.1));

@@ -306,7 +306,7 @@ fn is_taken_by_a_note_after_a_defrost(lead: Time, written_at: Time) -> bool {
         if second == written_at {
             let shown = at_depot(&world).remove(0);
             assert!(!shown.is_explained);
-            world.sites[1].write_note(&shown.id, &given).unwrap();
+            world.write_note(1, &shown.id, &given).unwrap();
         }
         world.run_for(1000).unwrap();
     }

@@ -72,7 +72,7 @@ fn a_hub_cannot_make_up_a_note() {
         sight,
         rule_id: None,
     };
-    let note = Body::Note(note.into());
+    let note = Body::Notes(vec![note]);
     for forgery in forgeries(&note, 0) {
         say(&mut world, forgery);
         assert_eq!(notes(&world), [""; 0]);
@@ -89,9 +89,9 @@ fn a_hub_that_alters_a_note_only_delays_it() {
         let HubToRoot::Relayed(messages) = message else { return };
         for (_, Relayed { body, .. }) in messages {
             if let Body::Signed(signed) = body
-                && let DepotWord::Note(note) = &mut signed.word
+                && let DepotWord::Notes(notes) = &mut signed.word
             {
-                note.acknowledgement.note = "door shut".into();
+                notes[0].acknowledgement.note = "door shut".into();
             }
         }
     })));

@@ -41,6 +41,7 @@ mod large_hubs;
 mod last_reports;
 mod listings;
 mod loans;
+mod logged_notes;
 mod looking_back;
 mod lost_disks;
 mod lost_notes;

@@ -46,7 +46,7 @@ pub(super) fn at_depot(world: &World) -> Vec<LocalExcursion> {
 pub(super) fn write(world: &mut World, note: &str) -> String {
     let [LocalExcursion { id, .. }] = &at_depot(world)[..] else { panic!("{:?}", at_depot(world)) };
     let given = Acknowledgement { by: "day-shift".into(), at: now(world), note: note.into() };
-    world.sites[1].write_note(id, &given).unwrap();
+    world.write_note(1, id, &given).unwrap();
     id.clone()
 }
 
@@ -92,7 +92,7 @@ fn is_taken_by_a_fast_clocks_note(wait: Millis, restarts: usize) -> bool {
     world.run_for(wait).unwrap();
     let given = Acknowledgement { by: "day-shift".into(), at: now(&world) + LEAD, note: "door is off".into() };
     let id = at_depot(&world).remove(0).id;
-    world.sites[1].write_note(&id, &given).unwrap();
+    world.write_note(1, &id, &given).unwrap();
     play(&mut world, &vec![boot; restarts]);
     play(&mut world, &[(CUT, 50_000), (MEND, 90_000)]);
     let pages = world.control.state.pages();

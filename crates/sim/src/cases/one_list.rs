@@ -103,7 +103,7 @@ fn a_note_on_a_moved_sensors_run_is_kept_by_the_roots_until_that_is_listed() {
     }
     let id = world.sites[0].listing().unwrap().excursions().next().unwrap().id.clone();
     let given = tiertrack_root::Acknowledgement { by: "day-shift".into(), at: now(&world), note: "iced".into() };
-    world.sites[0].write_note(&id, &given).unwrap();
+    world.write_note(0, &id, &given).unwrap();
     play(&mut world, &[(Action::Mend { node: OLD }, 60_000)]);
     assert!(world.control.state.audit().any(|it| it.what.contains("not listed") && it.what.ends_with("iced")));
     play(&mut world, &[(Action::Wipe { depot: 0 }, 0), (Action::Mend { node: NEW }, 30_000)]);

@@ -2,7 +2,7 @@
 
 use tiertrack_root::{Change, Command, ExcursionId};
 
-use super::fixtures::{COLD, CUT, DEPOT, MEND, ROOT, START, WIPE, now, play, read, source};
+use super::fixtures::{COLD, DEPOT, MEND, ROOT, START, WIPE, now, play, read, source};
 use super::on_site::{staffed, warm_up, write};
 use crate::action::Action::{self, BackupRoots, RestoreRoots};
 use crate::world::World;
@@ -60,18 +60,12 @@ fn a_restore_keeps_a_note_that_was_made_at_a_depot_which_cannot_send_it_again() 
     }
 }
 
-fn a_note_outlasts_its_depots_disk(link: Action) {
-    let (mut world, _) = with_an_excursion();
-    play(&mut world, &[(link, 1000)]);
-    write(&mut world, WORDS);
-    play(&mut world, &[(link, 20_000), (WIPE, 0), (MEND, 0), (START, 60_000)]);
-    assert!(is_listed(&world), "the note is gone");
-}
-
 #[test]
-#[should_panic(expected = "the note is gone")]
-fn known_issue_an_unsent_note_is_lost_with_its_depots_disk() {
-    a_note_outlasts_its_depots_disk(CUT);
+fn a_note_that_has_been_sent_outlasts_its_depots_disk() {
+    let (mut world, _) = with_an_excursion();
+    write(&mut world, WORDS);
+    play(&mut world, &[(MEND, 20_000), (WIPE, 0), (START, 60_000)]);
+    assert!(is_listed(&world), "the note is gone");
 }
 
 /// An upgrade from 0.3.0 leaves a note waiting until its depot reports that excursion again. There a relabel began a second one.
@@ -97,7 +91,6 @@ fn an_upgrade_keeps_the_note_on_an_excursion_that_a_relabel_began() {
 #[test]
 fn without_their_triggers_these_notes_are_kept() {
     a_note_outlasts_a_restore(false);
-    a_note_outlasts_its_depots_disk(MEND);
     a_note_on_a_second_excursion_outlasts_an_upgrade(false);
 }
 

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tiertrack_protocol::lists::{Entry, Key};
+use tiertrack_protocol::notes::DepotNote;
 use tiertrack_query::{Extent, Extremes, Log, RuleCaption, RuleId, SensorNo, Time};
 
 use super::{LocalExcursion, Record};
@@ -87,13 +88,17 @@ impl Record {
         self.0.iter().find(|(_, it)| it.id == id && !it.may_repeat).map(|(key, _)| key.1)
     }
 
-    /// Each id that `earlier` has and this lacks, with its rule and the id that its run has here.
-    pub fn renamed_since(&self, earlier: &Record, numbering: &Numbering) -> Vec<(String, RuleId, String)> {
-        let renamed = |(key, old): (&Key, &LocalExcursion)| {
-            let new = self.0.get(key).or_else(|| Some(self.run_at(numbering, (key.0, key.1, old.extent.start))?.1))?;
-            (new.id != old.id && !old.may_repeat).then(|| (old.id.clone(), key.1, new.id.clone()))
+    /// The id that a note's run has under the note's version of its rule, unless the note has that id.
+    pub fn other_id_for(&self, note: &DepotNote, numbering: &Numbering) -> Option<&str> {
+        let (rule, numbers) = (note.rule_id?, numbering.all_of_name(&note.sensor));
+        let of_rule = numbers.iter().flat_map(|&no| self.0.range((no, rule, Time::MIN)..=(no, rule, Time::MAX)));
+        let fit = |it: &LocalExcursion| {
+            let has = |to: Time| it.extent.overlaps(note.from, to.max(note.from + 1));
+            (it.id == note.excursion, has(note.from), has(note.to))
         };
-        earlier.0.iter().filter_map(renamed).collect()
+        let shown = of_rule.map(|it| it.1).filter(|it| !it.may_repeat && it.rule.name == note.rule);
+        let ((is_named, _, overlaps), best) = shown.map(|it| (fit(it), it)).max_by_key(|it| it.0)?;
+        (overlaps && !is_named).then_some(&best.id)
     }
 
     fn as_the_roots_have_it<L: Log>(

@@ -5,7 +5,8 @@
 //! for that, on its own excursions and those that it took for its own before it heard of a move. The audit log names the depot.
 //!
 //! A note may be on a run that is not listed, as when its sensor had moved and its readings have yet to count at the new depot. The
-//! audit log shows it, and it is kept until its run is listed.
+//! audit log shows it, and it is kept until its run is listed. So is one that was written just after an edit of a rule, on a run that
+//! the new version has yet to confirm. Meanwhile it is on the excursion that the edit has cut.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -39,8 +40,20 @@ impl Excursion {
 }
 
 impl State {
+    /// One excursion's are taken in the order in which they were written, so none is taken after one that has to wait.
+    pub(in crate::state) fn take_depot_notes(&mut self, depot: DepotId, notes: &[DepotNote]) -> Vec<Outcome> {
+        let (mut outcomes, mut waiting) = (Vec::new(), BTreeSet::new());
+        for note in notes {
+            let is_behind = waiting.contains(&note.excursion);
+            let outcome = if is_behind { Outcome::Unknown } else { self.take_depot_note(depot, note) };
+            waiting.extend((outcome == Outcome::Unknown).then_some(&note.excursion));
+            outcomes.push(outcome);
+        }
+        outcomes
+    }
+
     /// [`Outcome::Unknown`] has the depot try again later.
-    pub(in crate::state) fn take_depot_note(&mut self, depot: DepotId, note: &DepotNote) -> Outcome {
+    pub(super) fn take_depot_note(&mut self, depot: DepotId, note: &DepotNote) -> Outcome {
         let is_recalled = self.catch_up.depot_notes.get(&depot).is_some_and(|notes| notes.contains(note));
         self.list_depot_note(depot, note, is_recalled)
     }
@@ -88,6 +101,7 @@ impl State {
             if !self.is_as_release_0_5() {
                 self.judge_depot_note(id, note, Weight::Repeated);
             }
+            self.keep_for_its_version(depot, id, note);
             return Outcome::Taken;
         } else if note.acknowledgement.lacks_room(excursion.notes()).is_some() {
             return Outcome::Conflict;
@@ -99,7 +113,37 @@ impl State {
             return Outcome::Unknown;
         }
         self.add_depot_note(depot, id, note);
+        self.keep_for_its_version(depot, id, note);
         Outcome::Taken
+    }
+
+    fn keep_for_its_version(&mut self, depot: DepotId, id: ExcursionId, note: &DepotNote) {
+        if self.awaits_its_version(id, note)
+            && !self.is_unmatched(depot, note)
+            && self.has_room_for_unmatched(depot, note)
+        {
+            self.excursions.unmatched_notes.entry(note.sensor.clone()).or_default().push((depot, note.clone()));
+        }
+    }
+
+    fn is_unmatched(&self, depot: DepotId, note: &DepotNote) -> bool {
+        let is_same = |(at, kept): &(DepotId, DepotNote)| {
+            (*at, &kept.excursion) == (depot, &note.excursion) && note.is_copy_of(&kept.acknowledgement)
+        };
+        self.excursions.unmatched_notes.get(&note.sensor).is_some_and(|kept| kept.iter().any(is_same))
+    }
+
+    /// Whether a note that has gone to this excursion is for a later version of its rule, which may yet list the run.
+    fn awaits_its_version(&self, id: ExcursionId, note: &DepotNote) -> bool {
+        let is_in_force = |rule| self.catalog.rules.get(rule).is_some_and(|it| it.terms.ended.is_none());
+        !self.is_as_release_0_5()
+            && note.rule_id.is_some_and(|rule| id.rule < rule && is_in_force(rule))
+            && self.excursions.get(id).is_some_and(|it| it.is_cut)
+    }
+
+    fn has_room_for_unmatched(&self, depot: DepotId, note: &DepotNote) -> bool {
+        let kept = self.excursions.unmatched_notes.values().flatten().filter(|it| it.0 == depot);
+        kept.map(|it| it.1.size()).sum::<usize>() + note.size() <= MOST_UNMATCHED_BYTES
     }
 
     fn add_depot_note(&mut self, depot: DepotId, id: ExcursionId, note: &DepotNote) {
@@ -134,14 +178,10 @@ impl State {
     }
 
     fn keep_unmatched(&mut self, depot: DepotId, note: &DepotNote, is_recalled: bool) -> Outcome {
-        let is_same = |(at, kept): &(DepotId, DepotNote)| {
-            (*at, &kept.excursion) == (depot, &note.excursion) && note.is_copy_of(&kept.acknowledgement)
-        };
-        if self.excursions.unmatched_notes.get(&note.sensor).is_some_and(|kept| kept.iter().any(is_same)) {
+        if self.is_unmatched(depot, note) {
             return Outcome::Taken;
         }
-        let kept = self.excursions.unmatched_notes.values().flatten().filter(|it| it.0 == depot);
-        let has_room = kept.map(|it| it.1.size()).sum::<usize>() + note.size() <= MOST_UNMATCHED_BYTES;
+        let has_room = self.has_room_for_unmatched(depot, note);
         let was_there = |place| {
             self.excursions.retired_at.get(place).is_none_or(|&at| at >= note.acknowledgement.at - CLOCK_TOLERANCE)
         };
@@ -170,7 +210,7 @@ impl State {
                 if is_new && has_room {
                     self.add_depot_note(*made_at, id, note);
                 }
-                is_new && !has_room
+                is_new && !has_room || self.awaits_its_version(id, note)
             });
             self.excursions.unmatched_notes.extend((!kept.is_empty()).then_some((name, kept)));
         }

@@ -52,6 +52,10 @@ impl SideFiles for Folder {
     fn replace(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
         Files::replace(self, name, bytes)
     }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        Files::remove(self, name)
+    }
 }
 
 #[cfg(test)]

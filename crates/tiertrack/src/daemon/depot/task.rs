@@ -398,7 +398,8 @@ impl Handle {
     /// See [`LocalExcursions::acknowledge`].
     pub async fn acknowledge(&self, ids: Vec<String>, given: GivenNote) -> Result<Acknowledgement, NoteError> {
         self.call(move |task| {
-            task.excursions.acknowledge(&ids, &given, &mut task.folder).inspect(|_| task.show_listing())
+            let depot = (&mut task.depot, clock::now());
+            task.excursions.acknowledge(depot, &ids, &given, &mut task.folder).inspect(|_| task.show_listing())
         })
         .await
     }

@@ -328,7 +328,7 @@ fn a_held_depots_remedy_keeps_its_notes_and_the_readings_of_sensors_that_have_le
     let dump = succeeded(network.cli("r1", &["log", "dump", data.to_str().unwrap(), "--from", &from]));
     fs::write(network.path("held.csv"), dump).unwrap();
     fs::rename(&data, &aside).and_then(|()| fs::create_dir(&data)).unwrap();
-    fs::copy(aside.join("notes.json"), data.join("notes.json")).unwrap();
+    fs::copy(aside.join("excursions"), data.join("excursions")).unwrap();
     network.restart("d3");
     network.await_source("d3", "is current", |source| source["stale"] == false);
     succeeded(network.cli("d3", &["log", "send", "held.csv"]));
