@@ -15,4 +15,7 @@ It asks at most eight times for a sensor, about the longest gaps first, since ea
 
 **Left.** An upload that only fills in between archived readings leaves no gap, and is not noticed until it is archived. `ask`, `rules test` and `export parquet` do not ask.
 
-**Test.** `a_report_and_a_record_name_an_upload_that_is_not_archived_yet`.
+**Test.** `every_reader_names_an_upload_that_is_not_archived_yet`.
+
+**In 0.6.0** `ask`, `rules test` and `export parquet` ask too. The scan keeps each sensor's longest wait, and they ask about the 16 longest that are over twice the sensor's period, side by side. A fleet with no gap costs nothing.
+To ask about every sensor would cross every paid link for each question, and to warn always would teach people to skip the warning.

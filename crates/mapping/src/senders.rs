@@ -31,6 +31,13 @@ impl Definition {
         !self.name.starts_with(NAME)
     }
 
+    /// The mappings among `all`, and one depot's senders. Those come after the mappings, in order of depot.
+    pub fn part_senders<'a>(all: &'a [Definition], depot: &str) -> (&'a [Definition], Option<&'a Definition>) {
+        let (mappings, senders) = all.split_at(all.partition_point(Definition::is_mapping));
+        let place = senders.binary_search_by_key(&Some(depot), |it| it.name.strip_prefix(NAME));
+        (mappings, place.ok().map(|place| &senders[place]))
+    }
+
     /// With the name of their depot, unless this is a mapping.
     pub fn senders(&self) -> Option<(&str, Senders)> {
         Some((self.name.strip_prefix(NAME)?, read(&self.text)?))

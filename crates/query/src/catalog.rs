@@ -118,8 +118,9 @@ impl DepotEntry {
     }
 
     pub(crate) fn mappings_among(&self, all: &[Definition]) -> Vec<Arc<str>> {
-        let used = all.iter().filter(|it| it.depots.as_ref().is_none_or(|depots| depots.contains(&self.name)));
-        used.map(|definition| definition.text.clone()).collect()
+        let (mappings, senders) = Definition::part_senders(all, &self.name);
+        let used = mappings.iter().filter(|it| it.depots.as_ref().is_none_or(|depots| depots.contains(&self.name)));
+        used.chain(senders).map(|definition| definition.text.clone()).collect()
     }
 
     /// Its own labels, as they are for the readings of one of its sensors.

@@ -23,8 +23,8 @@ impl Catalog {
     }
 
     pub(crate) fn senders_at(&self, depot: &DepotEntry) -> Senders {
-        let own = self.mappings.iter().filter(|it| it.depots.as_deref() == Some(std::slice::from_ref(&depot.name)));
-        own.filter_map(Definition::senders).flat_map(|it| it.1).collect()
+        let own = Definition::part_senders(&self.mappings, &depot.name).1;
+        own.and_then(Definition::senders).map(|it| it.1).unwrap_or_default()
     }
 }
 
@@ -32,7 +32,7 @@ pub(crate) fn is_sent_by(column: &str) -> bool {
     column.eq_ignore_ascii_case(SENT_BY)
 }
 
-/// What `old` becomes under these rows. Call once the rest of `diff` is known.
+/// What `old` becomes under these rows, in order of depot. Call once the rest of `diff` is known.
 pub(crate) fn merged(
     old: &[Definition],
     (fleet, column): (&Fleet, Option<usize>),

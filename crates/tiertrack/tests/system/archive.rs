@@ -297,7 +297,7 @@ fn a_record_has_each_reading_once_across_a_relabel_a_move_and_a_bring_back() {
 }
 
 #[test]
-fn a_report_and_a_record_name_an_upload_that_is_not_archived_yet() {
+fn every_reader_names_an_upload_that_is_not_archived_yet() {
     let network = Network::start_with(write_fleet, &QUICK);
     await_past(&network, "d1", "archived_to", network.log("d1", "t1", 4.0));
     // The archive as it stays until a hub stores the upload.
@@ -321,6 +321,12 @@ fn a_report_and_a_record_name_an_upload_that_is_not_archived_yet() {
         "{report}"
     );
     assert!(run(&["record", "t1"], start).0);
+    let lake = network.path("lake");
+    let ask = ["ask", "SELECT count(*) FROM readings"];
+    let (rule, export) = (["rules", "test", "--when", "value > 8", "--for", "5m"], ["export", "parquet", lake.to_str().unwrap()]);
+    for command in [&ask[..], &rule, &export] {
+        assert!(run(command, start).0 && !run(command, start - DAY).0, "{command:?}");
+    }
     let (has_remark, report) = run(&["report", "--sensor", "t1"], start - DAY);
     assert!(!has_remark && report.contains("logged nothing") && !report.contains("behind"), "{report}");
 }

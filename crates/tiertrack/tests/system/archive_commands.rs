@@ -96,12 +96,17 @@ fn the_commands_read_from_s3_with_rclone() {
 
 /// A root that has two pages of excursions, none of them at `d1`.
 fn root_with_excursions() -> String {
-    let list = async |Query(asked): Query<Value>| {
+    root_with_excursions_that_are("")
+}
+
+/// `flag` names a field that is true.
+fn root_with_excursions_that_are(flag: &'static str) -> String {
+    let list = async move |Query(asked): Query<Value>| {
         let (start, page) = (START + 900 * MINUTE, asked["after"].as_str());
         let seen = ["<b>Door</b> left open", "Stock destroyed"]
             .map(|note| json!({"by": "ana", "at": start + 5 * MINUTE, "note": note}));
         let excursion = json!({"id": "1", "rule": "heat", "start": start, "end": start + 60 * MINUTE, "cut": false,
-                               "min": 12, "max": 12, "acknowledgements": page.map_or(&[][..], |_| &seen)});
+                               "min": 12, "max": 12, flag: true, "acknowledgements": page.map_or(&[][..], |_| &seen)});
         match asked["sensor"] == "t1" && asked["depot"] != "d1" {
             true => Json(json!({"excursions": [excursion], "next": page.is_none().then_some("a b")})),
             false => Json(json!({"excursions": [], "next": null})),
@@ -112,6 +117,21 @@ fn root_with_excursions() -> String {
     let routes = Router::new().route("/api/v1/whoami", get(Json(json!({"name": "ana", "role": "view"}))));
     RUNTIME.spawn(axum::serve(listener, routes.route("/api/v1/excursions", get(list))).into_future());
     url
+}
+
+#[test]
+fn a_report_blames_nobody_for_an_excursion_that_asks_for_no_note() {
+    let scratch = tempfile::tempdir().unwrap();
+    let path = |name: &str| scratch.path().join(name).to_str().unwrap().to_owned();
+    let url = filled(scratch.path());
+    write_fleet(&scratch.path().join("fleet"));
+    fs::write(path("token"), "token").unwrap();
+    for flag in ["explained", "imported"] {
+        let root = root_with_excursions_that_are(flag);
+        let sources = ["--archive", &url, "--fleet", &path("fleet"), "--url", &root, "--token-file", &path("token")];
+        let report = succeeded(tiertrack([&["report", "--sensor", "t1"][..], &sources, &DAY].concat()));
+        assert!(report.contains("No need") && !report.contains("By nobody"), "{flag}: {report}");
+    }
 }
 
 #[test]

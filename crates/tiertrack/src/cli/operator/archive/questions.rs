@@ -12,9 +12,10 @@ use tiertrack_ask::{Excursion, Exported, Question};
 use tiertrack_intake::parse::Thousandths;
 use tiertrack_query::{Every, Field, RuleText, Time, Zone};
 
-use super::{ArchiveArgs, any_root, block_on, shortfalls, stretch};
+use super::{ArchiveArgs, any_root, block_on, shortfalls, stretch, uploads};
 use crate::cli::operator::ClientArgs;
 use crate::cli::operator::text::some_of;
+use crate::client::Client;
 use crate::sheet;
 use crate::utc::{self, rfc3339};
 
@@ -72,8 +73,9 @@ pub struct ParquetArgs {
 pub fn ask(AskArgs { sql, past, every, zone, client }: AskArgs) -> anyhow::Result<()> {
     let every = every.map(|text| Every::parse(&text, zone)).transpose().map_err(Error::msg)?;
     let question = Question { sql: &sql, period: past.period(zone, every)?, every, zone };
+    let root = any_root(&client);
     let answer =
-        past.read(&client, async |scanner, progress| tiertrack_ask::ask(scanner, &question, progress).await)?;
+        past.read(root.as_ref(), async |scanner, progress| tiertrack_ask::ask(scanner, &question, progress).await)?;
     let mut csv = csv::Writer::from_writer(io::stdout().lock());
     let own = every.map(|_| "window");
     csv.write_record(own.map(String::from).into_iter().chain(sheet::headings(answer.headings(), own.as_slice())))?;
@@ -86,13 +88,14 @@ pub fn ask(AskArgs { sql, past, every, zone, client }: AskArgs) -> anyhow::Resul
         csv.write_record(window.map(|start| utc::in_zone(start, zone)).into_iter().chain(fields))?;
     }
     csv.flush()?;
-    past.remark_on(&answer.findings, &question.period)
+    past.remark_on(root.as_ref(), &answer.findings, &question.period)
 }
 
 pub fn try_rule(RuleArgs { when, held_for, past }: RuleArgs, client: ClientArgs) -> anyhow::Result<()> {
     let rule: RuleText = serde_json::from_value(serde_json::json!({ "when": when, "for": held_for }))?;
     let period = past.period(Zone::UTC, None)?;
-    let (found, findings) = past.read(&client, async |scanner, progress| {
+    let root = any_root(&client);
+    let (found, findings) = past.read(root.as_ref(), async |scanner, progress| {
         tiertrack_ask::try_rule(scanner, &rule, period.clone(), progress).await
     })?;
     let mut csv = csv::Writer::from_writer(io::stdout().lock());
@@ -109,12 +112,13 @@ pub fn try_rule(RuleArgs { when, held_for, past }: RuleArgs, client: ClientArgs)
         ])?;
     }
     csv.flush()?;
-    past.remark_on(&findings, &period)
+    past.remark_on(root.as_ref(), &findings, &period)
 }
 
 pub fn export_parquet(ParquetArgs { folder, past, client }: ParquetArgs) -> anyhow::Result<()> {
     let asked = past.period(Zone::UTC, None)?;
-    let Exported { days, period, findings } = past.read(&client, async |scanner, progress| {
+    let root = any_root(&client);
+    let Exported { days, period, findings } = past.read(root.as_ref(), async |scanner, progress| {
         tiertrack_ask::export_parquet(scanner, &folder, asked.clone(), progress).await
     })?;
     if period != asked {
@@ -122,7 +126,7 @@ pub fn export_parquet(ParquetArgs { folder, past, client }: ParquetArgs) -> anyh
         eprintln!("The period overlaps a part of an earlier export, so all readings {times} were exported.");
     }
     eprintln!("Wrote {} readings to {}. Days: {days}.", HumanCount(findings.readings), folder.display());
-    past.remark_on(&findings, &period)
+    past.remark_on(root.as_ref(), &findings, &period)
 }
 
 impl Past {
@@ -141,10 +145,10 @@ impl Past {
     /// Shows progress on standard error, if that is a terminal.
     fn read<T>(
         &self,
-        client: &ClientArgs,
+        root: Option<&Client>,
         work: impl AsyncFnOnce(&Scanner, &dyn Fn(f64)) -> tiertrack_ask::Result<T>,
     ) -> anyhow::Result<T> {
-        let archive = self.archive.open(any_root(client).as_ref())?;
+        let archive = self.archive.open(root)?;
         let bar = ProgressBar::new(1000).with_finish(ProgressFinish::AndClear);
         bar.set_style(ProgressStyle::with_template("Reading the archive {wide_bar} {percent}%, {eta} left")?);
         bar.tick();
@@ -156,9 +160,10 @@ impl Past {
     }
 
     /// Says what the result may lack.
-    fn remark_on(&self, findings: &Findings, period: &Range<Time>) -> anyhow::Result<()> {
+    fn remark_on(&self, root: Option<&Client>, findings: &Findings, period: &Range<Time>) -> anyhow::Result<()> {
         shortfalls::tell_of(&findings.depots);
         remark_on_readings(findings);
+        uploads::tell_of_fleet(root, findings);
         shortfalls::remark_on_labels(&findings.unlabelled).into_iter().for_each(|remark| eprintln!("{remark}"));
         block_on(async {
             let archive = Archive::open(&self.archive.archive)?;

@@ -3,15 +3,20 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
+use tiertrack_archive::Findings;
 use tiertrack_protocol::inquiry::{History, LONGEST_HISTORY};
 use tiertrack_query::Time;
 
 use super::stretch;
 use crate::cli::operator::escape;
+use crate::cli::operator::text::some_of;
 use crate::client::Client;
 
 /// For one sensor. Each goes over its depot's link.
 const MOST_QUESTIONS: usize = 8;
+
+/// For a command that reads a whole fleet. They are asked about side by side.
+const MOST_SENSORS: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Filled {
@@ -49,4 +54,24 @@ pub fn are_filled(root: Option<&Client>, sensor: &str, gaps: &[Range<Time>]) -> 
         );
     }
     found
+}
+
+/// The same for the sensors with the longest waits in a scan. It also names those that it has been told nothing of.
+pub fn tell_of_fleet(root: Option<&Client>, Findings { long_waits, .. }: &Findings) {
+    if root.is_none() {
+        return;
+    }
+    let mut found = std::thread::scope(|scope| {
+        let ask = |no: usize| scope.spawn(move || are_filled(root, &long_waits[no].0, &[long_waits[no].1.clone()])[0]);
+        let asked = Vec::from_iter((0..long_waits.len().min(MOST_SENSORS)).map(ask));
+        Vec::from_iter(asked.into_iter().map(|it| it.join().unwrap_or(Filled::Unknown)))
+    });
+    found.resize(long_waits.len(), Filled::Unknown);
+    let unknown = Vec::from_iter(long_waits.iter().zip(found).filter(|it| it.1 == Filled::Unknown).map(|it| &it.0.0));
+    if !unknown.is_empty() {
+        eprintln!(
+            "There are gaps in the readings of {}. If an upload has filled one in the last few minutes, it is left out.",
+            some_of(&unknown)
+        );
+    }
 }

@@ -44,6 +44,10 @@ pub struct Excursion {
     /// Later readings have shown that it did not happen, or was a part of another.
     #[serde(default)]
     pub withdrawn: bool,
+    #[serde(default)]
+    pub explained: bool,
+    #[serde(default)]
+    pub imported: bool,
     pub joined_to: Option<String>,
     pub min_max_exact: Option<bool>,
     min: Option<f64>,

@@ -263,6 +263,10 @@ fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
                         }
                         @if it.values().is_none() {
                             td { (NONE) }
+                        } @else if acknowledgements.is_empty() && it.explained {
+                            td { "No need: its rule explains it" }
+                        } @else if acknowledgements.is_empty() && it.imported {
+                            td { "No need: it was imported as history" }
                         } @else if acknowledgements.is_empty() {
                             td.flag { "By nobody" }
                         } @else {
