@@ -5,6 +5,8 @@ use std::io;
 use std::sync::Arc;
 
 use tiertrack_protocol::authorship::{Authorship, sign_records};
+use tiertrack_protocol::relay::Body;
+use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_query::{Base, Batch, Doubt, Extract, Log, NameDigest, Names, Record, SensorNo, Stretch, Time};
 use tiertrack_records::proof::{Chain, runs, strip};
 
@@ -12,6 +14,9 @@ use super::Depot;
 use super::numbering::Numbering;
 use super::snapshots::Snapshots;
 use super::supply::Purpose;
+
+/// The roots' word comes only with a welcome, so the waits between tries grow from the first of these to the second.
+const TELL_AGAIN: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(3600));
 
 #[derive(Default)]
 pub(super) struct Signer {
@@ -23,6 +28,8 @@ pub(super) struct Signer {
     /// The log times up to which the roots, and an operator, say that copies need no signature.
     pub unsigned_to: Option<Time>,
     believed_to: Option<Time>,
+    /// When the roots are next told that they believe too little, and how long the last wait was.
+    tell: (Mono, Duration),
 }
 
 impl<L: Log> Depot<L> {
@@ -46,6 +53,18 @@ impl<L: Log> Depot<L> {
     pub fn believing_unsigned_to(mut self, time: Option<Time>) -> Depot<L> {
         self.signer.believed_to = time;
         self
+    }
+
+    /// Roots that were upgraded from an older backup cannot know that this log had gone ahead since. Call while there is a session.
+    pub(super) fn tell_of_unsigned_copies(&mut self, mono: Mono) {
+        let left = self.note.as_ref().and_then(|note| note.left_unsigned_to);
+        if let Some(to) = left.filter(|&to| self.signer.unsigned_to.is_some_and(|it| it < to))
+            && mono >= self.signer.tell.0
+        {
+            let wait = (2 * self.signer.tell.1).clamp(TELL_AGAIN.0, TELL_AGAIN.1);
+            self.signer.tell = (mono + wait, wait);
+            self.ask_roots(mono, Body::LeftUnsigned(to));
+        }
     }
 
     pub(super) fn authorship(&self) -> Authorship {

@@ -39,6 +39,8 @@ pub struct SavedConfig {
     pub(super) written_off_to: Option<Time>,
     #[serde(default)]
     pub(super) rechecks: OwedRechecks,
+    /// A release that signed nothing may have left copies of the log up to this time.
+    pub left_unsigned_to: Option<Time>,
 }
 
 impl SavedConfig {
@@ -108,6 +110,7 @@ impl<L: Log> Depot<L> {
             former_waits: waits_to_note(self.former_waits(), &self.numbering, &numbering, self.sealed),
             written_off_to: self.judging.written_off_to(),
             rechecks: self.rechecks.clone(),
+            left_unsigned_to: self.note.as_ref().and_then(|old| old.left_unsigned_to),
         };
         if self.note.as_ref() != Some(&note) {
             self.write_or_keep(&note)?;
@@ -165,6 +168,7 @@ mod tests {
             former_waits: Vec::new(),
             written_off_to: None,
             rechecks: Default::default(),
+            left_unsigned_to: None,
             restore_id,
             inherited,
             calendar,

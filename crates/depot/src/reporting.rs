@@ -27,6 +27,7 @@ impl<L: Log> Depot<L> {
         // The lease of a restart is waited out. Covering it early would put the next restart's further ahead.
         let clock = self.clock.at(now);
         let to = session.next_time(if self.sealed > clock + SEAL_LEASE { self.sealed } else { clock });
+        self.tell_of_unsigned_copies(now.mono);
         let is_too_soon = self.parents.is_out_of_touch(now.mono)
             || self.awaits_revival(now.mono)
             || self.leans_on_earlier_boot(to)?;

@@ -54,6 +54,8 @@ pub enum Body {
     Revive(Vec<(SensorNo, Time)>),
     /// How a depot sends any body that [needs it](Body::needs_signature).
     Signed(Box<Signed>),
+    /// Tells the root that an earlier release may have left copies up to this log time, which it did not sign. It has no reply.
+    LeftUnsigned(Time),
 }
 
 /// A depot's own word, which its hub can only pass on, repeat or hold back.
@@ -69,6 +71,7 @@ pub struct Signed {
 pub enum DepotWord {
     Notes(Vec<DepotNote>),
     Claim(Claims),
+    LeftUnsigned(Time),
 }
 
 impl DepotWord {
@@ -76,6 +79,7 @@ impl DepotWord {
         match self {
             DepotWord::Notes(all) => notes::size_together(all),
             DepotWord::Claim(all) => all.iter().map(claims::size).sum(),
+            DepotWord::LeftUnsigned(_) => 0,
         }
     }
 }
@@ -85,6 +89,7 @@ impl From<DepotWord> for Body {
         match word {
             DepotWord::Notes(notes) => Body::Notes(notes),
             DepotWord::Claim(claims) => Body::Claim(claims),
+            DepotWord::LeftUnsigned(to) => Body::LeftUnsigned(to),
         }
     }
 }
@@ -92,7 +97,7 @@ impl From<DepotWord> for Body {
 impl Body {
     /// A note and a claim leave something behind for good. So does a pass, but a tight budget cannot afford to sign those.
     pub fn needs_signature(&self) -> bool {
-        matches!(self, Body::Notes(_) | Body::Claim(_))
+        matches!(self, Body::Notes(_) | Body::Claim(_) | Body::LeftUnsigned(_))
     }
 
     /// In bytes, roughly.
@@ -101,6 +106,7 @@ impl Body {
             Body::Check(_, parcel) | Body::Pass(parcel) | Body::Passed(parcel, _) => parcel.size(),
             Body::Reply(runs) => runs.len(),
             Body::Revive(sensors) => size_of_val(&sensors[..]),
+            Body::LeftUnsigned(_) => 0,
             Body::Claim(all) | Body::Claims(all) => all.iter().map(claims::size).sum(),
             Body::WantClaims { after } => after.len(),
             Body::Compare(digests) => 20 * (1 + digests.parts.len()),
@@ -208,6 +214,7 @@ impl Relayed {
         let word = match self.body {
             Body::Notes(notes) => DepotWord::Notes(notes),
             Body::Claim(claims) => DepotWord::Claim(claims),
+            Body::LeftUnsigned(to) => DepotWord::LeftUnsigned(to),
             _ => return self,
         };
         let signature = depot.sign(Signed::PURPOSE, &Signed::hash(self.peer, self.id, &word));

@@ -165,7 +165,9 @@ impl Scanner {
         let mut reaches = BTreeMap::new();
         for (depot, sensors) in &findings.sensors {
             let known_to = findings.depots.get(depot).map_or(Time::MAX, |it| it.known_to);
-            sensors.iter().for_each(|it| _ = reaches.entry(it.clone()).and_modify(|to| *to = known_to.max(*to)).or_insert(known_to));
+            sensors.iter().for_each(|it| {
+                _ = reaches.entry(it.clone()).and_modify(|to| *to = known_to.max(*to)).or_insert(known_to)
+            });
         }
         let period = |sensor: &str| self.lives.get(sensor).and_then(|life| life.subjects.last()?.period).unwrap_or(0);
         let is_long = |(sensor, wait): &(Arc<str>, Range<Time>)| wait.end - wait.start > 2 * period(sensor) + LONG_WAIT;

@@ -72,7 +72,7 @@ impl<L: Log> Depot<L> {
                 Ok(())
             }
             Body::Passed(parcel, limits) => self.take_parcel(now, &message, parcel, limits),
-            Body::Revive(_) => Ok(()),
+            Body::Revive(_) | Body::LeftUnsigned(_) => Ok(()),
             Body::Check(_, parcel) => {
                 let (question, came_at, boot) = (message.clone(), now.mono, self.boot);
                 let (outcomes, awaits) = (Vec::new(), None);

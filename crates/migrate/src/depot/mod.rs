@@ -25,17 +25,22 @@ use crate::{Error, Release, SHAPES, Value, decode};
 const NOTE_OF_0_4: u8 = 8;
 /// Release 0.4.0 wrote the same, with fewer variants.
 const TOTALS_OF_0_5: u8 = 6;
+/// Far more than the minute between two saves, and the reports that were on their way.
+const COPIED_PAST_TOTALS: Time = 3_600_000;
 
 /// Opens a depot's log, after converting what is of an earlier release. Says whether anything was. It may be interrupted anywhere.
 pub fn open(folder: &Path) -> io::Result<(DiskLog, bool)> {
     let mut log = DiskLog::open(folder)?;
-    let note = log.note().map(stored_note).transpose()?.flatten();
+    let mut note = log.note().map(stored_note).transpose()?.flatten();
     let saved = log.totals()?.unwrap_or_default();
     let (totals, are_totals_recent) = (stored_totals(&saved)?, saved.starts_with(&[TOTALS_OF_0_5]));
     if note.is_none() && totals.is_none() {
         return Ok((log, false));
     }
     tracing::info!("converting the files of an earlier release");
+    if let Some(note) = note.as_mut().filter(|_| log.note().is_some_and(|it| it.first() <= Some(&NOTE_OF_0_4))) {
+        note.set("left_unsigned_to", copied_to(saved))?;
+    }
     // Since 0.4.0, the segments are already as this release would have written them. Totals are converted only once they are.
     if are_totals_recent || log.note().is_some_and(|note| note.first() >= Some(&NOTE_OF_0_4)) {
         return replace_note_and_totals(&mut log, note, totals).map(|()| (log, true));
@@ -54,6 +59,12 @@ pub fn open(folder: &Path) -> io::Result<(DiskLog, bool)> {
         }
     }
     replace_note_and_totals(&mut log, note, totals).map(|()| (log, true))
+}
+
+/// How far copies of a log may go. Totals were saved for each minute that the roots had confirmed, and not while a depot was cut off.
+fn copied_to(saved: Vec<u8>) -> Option<Time> {
+    let ((_format, cursor), _): ((u8, Cursor), _) = postcard::take_from_bytes(&totals(saved)).ok()?;
+    Some(cursor.time.saturating_add(COPIED_PAST_TOTALS))
 }
 
 /// Each is replaced by a rename, and says itself which release it is of. On a full disk, the depot runs on what is in memory.
@@ -176,5 +187,38 @@ fn stored_totals(old: &[u8]) -> Result<Option<Value>, Error> {
         Some((5, bytes)) => Release::V0_3.decode("Totals", bytes).map(Some),
         Some((4, bytes)) => Release::V0_2.decode("Totals", bytes).map(Some),
         _ => Ok(None),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    /// What the converted note of a sample's depot says, and the last time of its log.
+    fn left_unsigned_to(sample: &str) -> (Option<Time>, Time) {
+        let (from, copy) = (
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("../tiertrack/tests/samples").join(sample),
+            tempfile::tempdir().unwrap(),
+        );
+        for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+        }
+        let log = open(copy.path()).unwrap().0;
+        let note: SavedConfig = postcard::from_bytes(&log.note().unwrap()[1..]).unwrap();
+        (note.left_unsigned_to, log.last_time().unwrap())
+    }
+
+    #[test]
+    fn a_depot_of_a_release_that_signed_nothing_notes_how_far_its_copies_may_go() {
+        for sample in ["0.3.0/network/d1", "0.4.0/network/d1"] {
+            let (noted, end) = left_unsigned_to(sample);
+            assert!(
+                noted.is_some_and(|it| (end..=end + COPIED_PAST_TOTALS).contains(&it)),
+                "{sample}: {noted:?}, {end}"
+            );
+        }
+        assert_eq!(left_unsigned_to("0.5.0/network/d1").0, None);
     }
 }

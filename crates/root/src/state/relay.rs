@@ -19,6 +19,10 @@ impl State {
         let depots = self.catalog.depots.len() as DepotId;
         for (from, message) in messages.into_iter().filter(|(from, it)| *from < depots && it.peer < depots) {
             let Some(message) = self.without_signature(from, message) else { continue };
+            if let Body::LeftUnsigned(to) = message.body {
+                self.hear_of_unsigned_copies(from, to);
+                continue;
+            }
             if let Body::Revive(sensors) = &message.body {
                 if self.hub_of(from) == Some(hub) {
                     self.revive(from, sensors);

@@ -28,15 +28,13 @@ impl State {
         self.has_unrecorded_upgrade = true;
     }
 
-    /// Believes a depot's copies as far as its log is ahead. Returns `false` while its cursor is too old to show that.
-    pub(super) fn allow_unsigned_lead(&mut self, depot: DepotId) -> bool {
-        let (time, now) = (self.cursor(depot).time, self.ticked_at.unwrap_or(0));
+    /// Believes a depot's copies up to a log time that it has signed.
+    pub(super) fn allow_unsigned_lead(&mut self, depot: DepotId, to: Time) {
         let name = self.catalog.depots[depot as usize].name.clone();
-        if time > now + USUAL_LEAD && self.unsigned().is_some_and(|it| it.at(&name) < time + UPGRADE_TAKES) {
-            self.unsigned_ahead.insert(name, time + UPGRADE_TAKES);
+        if self.unsigned().is_some_and(|it| it.at(&name) < to) {
+            self.unsigned_ahead.insert(name, to);
             self.has_unrecorded_upgrade = true;
         }
-        time >= now - USUAL_LEAD
     }
 
     /// Roots that are founded anew on a history of release 0.4.0 cannot tell it from a later one's, so an operator must say.

@@ -3,15 +3,18 @@
 //! Roots that go back get later changes from the hubs' history, as far as they can read it. So no entry that would stop them is made
 //! while that way is open. It closes with the first report, since a depot that has reported has converted its folder for good.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::Entry;
-use tiertrack_query::{DepotId, Time};
+use tiertrack_query::{DepotId, Millis, Time};
 
 use super::State;
 use crate::Outcome;
+
+/// From a depot's first report. A key that is stolen later must not be able to have a hub's forgeries believed.
+const TIME_TO_TELL_OF_LEAD: Millis = 86_400_000;
 
 /// A release that had a history, and so can take later changes from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,8 +26,8 @@ pub enum WayBack {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Upgrade {
     way_back: Option<WayBack>,
-    /// Their logs may have gone ahead, unsigned, since the backup.
-    unheard: BTreeSet<DepotId>,
+    /// The depots that may yet say that their logs went ahead, unsigned, since the backup. Each has the time of its first report.
+    may_have_leads: BTreeMap<DepotId, Option<Time>>,
     /// Release 0.1.0 had covered no depot past this. It did not keep whether any sensor read in a window.
     first_release_to: Option<Time>,
 }
@@ -59,14 +62,22 @@ impl State {
 
     /// Call for a backup of a release that signed nothing, which may have run on for long afterwards.
     pub fn expect_unsigned_leads(&mut self) {
-        self.upgrade.unheard = self.catalog.depot_ids().into_iter().collect();
+        self.upgrade.may_have_leads = self.catalog.depot_ids().into_iter().map(|depot| (depot, None)).collect();
     }
 
     /// Call for each depot in a report, once its cursor has moved.
     pub(super) fn hear_after_upgrade(&mut self, depot: DepotId) {
         self.upgrade.way_back = None;
-        if self.upgrade.unheard.contains(&depot) && self.allow_unsigned_lead(depot) {
-            self.upgrade.unheard.remove(&depot);
+        let (leads, now) = (&mut self.upgrade.may_have_leads, self.ticked_at.unwrap_or(0));
+        if leads.get_mut(&depot).is_some_and(|first| now - *first.get_or_insert(now) > TIME_TO_TELL_OF_LEAD) {
+            leads.remove(&depot);
+        }
+    }
+
+    /// Each depot may say so once.
+    pub(super) fn hear_of_unsigned_copies(&mut self, depot: DepotId, to: Time) {
+        if self.upgrade.may_have_leads.remove(&depot).is_some() {
+            self.allow_unsigned_lead(depot, to);
         }
     }
 
@@ -154,33 +165,31 @@ mod tests {
         assert!(matches!(change(&mut state, Change::ApplyFleet(fleet("customer").into())), Outcome::Fleet(_)));
     }
 
-    /// How far a depot's copies need no signature, after an upgrade at time zero and reports that have these cursors at these times.
-    fn unsigned_to_after(reports: &[(Time, Time)]) -> Time {
+    /// How far a depot's copies need no signature, after an upgrade at time zero, reports at these times, and then these words from it.
+    fn unsigned_to_after(reports: &[Time], words: &[Time]) -> Time {
         let mut state = founded();
         state.allow_unsigned_copies(0);
         state.expect_unsigned_leads();
-        for &(cursor, now) in reports {
-            (state.depots[0].reported.cursor.time, state.ticked_at) = (cursor, Some(now));
+        for &now in reports {
+            (state.depots[0].reported.cursor.time, state.ticked_at) = (now + 5 * DAY, Some(now));
             state.hear_after_upgrade(0);
         }
+        words.iter().for_each(|&to| state.hear_of_unsigned_copies(0, to));
         state.unsigned().unwrap().at("d")
     }
 
+    /// It was three days ahead at the upgrade, and may have been switched off for nine.
     #[test]
     fn an_upgrade_believes_the_copies_of_a_log_that_went_ahead_after_the_backup() {
-        assert_eq!(unsigned_to_after(&[(3 * DAY, 5000)]), 4 * DAY);
-        assert_eq!(unsigned_to_after(&[(-DAY, 5000), (3 * DAY, 6000), (9 * DAY, 7000)]), 4 * DAY);
-    }
-
-    /// It was three days ahead at the upgrade, and switched off for nine.
-    #[test]
-    #[should_panic(expected = "its own copies need a signature")]
-    fn known_issue_an_upgrade_disowns_the_copies_of_a_log_that_was_ahead_and_is_no_longer() {
-        assert!(unsigned_to_after(&[(9 * DAY, 9 * DAY)]) >= 3 * DAY, "its own copies need a signature");
+        for reports in [&[][..], &[5000], &[9 * DAY, 9 * DAY + 5000]] {
+            assert_eq!(unsigned_to_after(reports, &[3 * DAY]), 3 * DAY);
+        }
     }
 
     #[test]
-    fn a_later_lead_spares_no_depot_from_signing() {
-        assert_eq!(unsigned_to_after(&[(5000, 5000), (3 * DAY, 6000)]), DAY);
+    fn no_cursor_and_no_later_word_spares_a_depot_from_signing() {
+        assert_eq!(unsigned_to_after(&[5000, 6000], &[]), DAY);
+        assert_eq!(unsigned_to_after(&[5000], &[3 * DAY, 9 * DAY]), 3 * DAY);
+        assert_eq!(unsigned_to_after(&[5000, 2 * DAY], &[3 * DAY]), DAY);
     }
 }

@@ -85,6 +85,7 @@ mod true_runs;
 mod unkept_notes;
 mod unlisted_runs;
 mod unsettled;
+mod unsigned;
 mod uplink_status;
 
 use std::collections::BTreeMap;

@@ -323,7 +323,8 @@ fn every_reader_names_an_upload_that_is_not_archived_yet() {
     assert!(run(&["record", "t1"], start).0);
     let lake = network.path("lake");
     let ask = ["ask", "SELECT count(*) FROM readings"];
-    let (rule, export) = (["rules", "test", "--when", "value > 8", "--for", "5m"], ["export", "parquet", lake.to_str().unwrap()]);
+    let (rule, export) =
+        (["rules", "test", "--when", "value > 8", "--for", "5m"], ["export", "parquet", lake.to_str().unwrap()]);
     for command in [&ask[..], &rule, &export] {
         assert!(run(command, start).0 && !run(command, start - DAY).0, "{command:?}");
     }
