@@ -21,3 +21,19 @@ Such a restore is an *epoch*. It makes again what the root's own file has, count
 ## An upgrade must not look like an epoch
 
 A folder's log is replayed by the new release, which no longer makes every kind of entry that 0.5.0 did. Its history can then differ from the hubs', who would prove an epoch at each upgrade. So a state that came from a folder replaces a differing history of its own founding, once for each hub.
+
+## What went, and what stayed
+
+The design had five more parts go, all of which worked the past out again. Each was switched off by itself, under the 466 simulated cases in files that have a restore, and the roots' own tests.
+
+| Part | Tests that failed | How | Outcome |
+|---|---|---|---|
+| Former ids: a depot told restored roots the start that each run's id had | 2 | Other ids, which an epoch allows. It was also [a bug's cause](bugs/plans-with-a-restore.md) | Deleted |
+| `FleetShown`: where runs were cut | 3 | Other ends, which an epoch allows. It cost an entry for each depot that a relabel touched, signed and sent to every hub | No longer made |
+| `Paged`: a page that a repeated note answers | 1 | It pages again, which an epoch allows | No longer made |
+| The recall of notes | 48 | Each note since the backup is off its excursion, which then pages again | Kept. An epoch allows that, but replays of 0.5.0 and migrations from 0.3.0 need the same code, so users would lose and no line would go |
+| `sequel.rs`: a new disk takes the log that follows a restored cursor | 5 | An excursion of a rule that has since been deleted is never listed again. Archived readings are listed as lost. A reading gets another fleet | **Kept.** An epoch allows other log times, ids and ends, but none of these. The design's "they come back as strays" is true only of counts |
+| `WantHistory` | Not tried | It is how a hub proves an epoch, and how its revocations are made again | Kept |
+
+The code that made the two entries stays in `excursions/earlier_entries.rs`, since a replay of 0.5.0's log must give the history that its hubs have. Five of the six tests that the deletions failed now tell their stories with a vault, under their old assertions,
+and two of those also in an epoch, where they demand the same runs and notes under any id. The sixth demands that an epoch stop no page.

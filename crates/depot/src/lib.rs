@@ -215,7 +215,6 @@ pub struct Depot<L> {
     heard_list: Option<(u64, Box<tiertrack_protocol::lists::ListDifference>)>,
     /// The boots and log times of the batches that have been searched for changes of `uploads_every`.
     hearings_read: std::collections::BTreeSet<(u64, Time)>,
-    former_ids: Option<local::FormerIds>,
     /// The time of a cursor from which it cannot report, and the gap that that needs.
     dead_end: Option<(Time, Gap)>,
     rule_gaps: rule_gaps::RuleGaps,
@@ -299,7 +298,6 @@ impl<L: Log> Depot<L> {
             heard_claims: None,
             heard_list: None,
             hearings_read: Default::default(),
-            former_ids: None,
             dead_end: None,
             rule_gaps: Default::default(),
             rechecks: note.as_ref().map(|it| it.rechecks.clone()).unwrap_or_default(),

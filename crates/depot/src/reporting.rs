@@ -71,7 +71,6 @@ impl<L: Log> Depot<L> {
         let rejecting = self.rejections.report(to, self.confirmed);
         let is_timely = self.parents.clock(conn).is_some_and(|(_, is_timely)| is_timely);
         let clock_error = self.clock.wall_error(now, is_timely, from.clock_error);
-        session.former_ids = self.former_ids.clone().filter(|it| it.boot == self.boot);
         session.lead = self.clock.lead(now);
         let report = session.report(
             now.mono,

@@ -16,7 +16,6 @@ use super::archive::Archiver;
 use super::drill_down::DrillDown;
 use super::filling::Owed;
 use super::hearing::rule_ends_after;
-use super::local::FormerIds;
 use super::numbering::Numbering;
 use super::resets::Resets;
 use super::rule_gaps::Patience;
@@ -57,8 +56,6 @@ pub(super) struct Session {
     pub has_looked_back: bool,
     /// Of the rules that it has yet to look back for.
     pub preview: Option<Preview>,
-    pub former_ids: Option<FormerIds>,
-    restore_id: u64,
     latest_from: Version,
     pub owed: Owed,
     open_cache: OpenCache,
@@ -125,8 +122,6 @@ impl Session {
             unread: Vec::new(),
             has_looked_back: false,
             preview: None,
-            former_ids: None,
-            restore_id: welcome.restore_id,
             latest_from: welcome.latest_from,
             owed: Owed::new(cursor.filling, layout, welcome.heartbeat.may_fill),
             open_cache: OpenCache::default(),
@@ -306,17 +301,12 @@ impl Session {
         log: &dyn Log,
         (old, facts): (Cursor, &Facts),
         look_back: Option<&LookBack>,
-        own: Vec<ExcursionEvent>,
+        mut own: Vec<ExcursionEvent>,
         unexplained: &[ExcursionEvent],
     ) -> io::Result<Vec<ExcursionEvent>> {
-        let recall = |events, are_previews| match &self.former_ids {
-            Some(ids) => ids.recall(&self.numbering, (self.restore_id, self.evaluator.time()), events, are_previews),
-            None => events,
-        };
-        let (layout, mut found) = (&self.numbering.layout, recall(std::mem::take(&mut self.found), false));
-        let mut own = recall(own, false);
+        let (layout, mut found) = (&self.numbering.layout, std::mem::take(&mut self.found));
         if let Some(preview) = &mut self.preview {
-            found.extend(recall(preview.advance(log, look_back, self.evaluator.time())?, true));
+            found.extend(preview.advance(log, look_back, self.evaluator.time())?);
         }
         let ended = BTreeMap::from_iter(
             layout.monitors.iter().filter(|it| it.terms.ended.is_some()).map(|it| (it.rule, it.terms)),
@@ -357,7 +347,7 @@ impl Session {
             let owner = |event: &ExcursionEvent| self.evaluator.owner_of(layout, event);
             found = as_repeatable(found, |event| (event.rule, owner(event)));
             let restated = restated_afresh(log, (layout, &self.numbering.relabels), &mut found, owner)?;
-            found.extend(recall(restated, true));
+            found.extend(restated);
         }
         let at_root =
             |event: ExcursionEvent| Some(ExcursionEvent { sensor: self.numbering.at_root(event.sensor)?, ..event });

@@ -2,10 +2,9 @@
 //!
 //! The roots own the list, and its ids. A depot has a copy, which it carries on by following its log, so that it is never behind a
 //! reading. Whenever that could give anything but what the roots will list, it [compares](comparing) the two and takes theirs. Reports
-//! take only [former ids](former_ids) from it. It is saved so that a restart has little to read, and needs no uplink.
+//! take nothing from it. It is saved so that a restart has little to read, and needs no uplink.
 
 mod comparing;
-mod former_ids;
 mod listing;
 mod notes;
 mod record;
@@ -22,7 +21,6 @@ use tiertrack_query::{Floor, Follower, Log, Millis, News, RuleId, SensorNo, Stag
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::comparing::Comparing;
-pub(crate) use self::former_ids::FormerIds;
 pub use self::listing::Listing;
 pub use self::notes::NoteError;
 pub(crate) use self::notes::NoteMail;
@@ -277,7 +275,6 @@ impl LocalExcursions {
             }
         }
         (progress.place, progress.rules, self.follower) = (Some((time, digest)), rules, Some(follower));
-        depot.former_ids = Some(FormerIds { record: progress.record.clone(), boot: depot.boot });
         self.saved.2 += read;
         Ok(has_more)
     }

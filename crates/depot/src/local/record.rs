@@ -58,9 +58,7 @@ pub struct LocalExcursion {
     /// The list is being made afresh, or its rule has gone. It goes on if its run is found again.
     is_interrupted: bool,
     /// The roots gave it an id that the log would not give again.
-    pub(super) is_named_by_roots: bool,
-    /// Of the roots that its depot had when it was listed.
-    pub(super) restore_id: u64,
+    is_named_by_roots: bool,
 }
 
 impl LocalExcursion {
@@ -348,20 +346,7 @@ impl Record {
             may_repeat: false,
             is_interrupted: false,
             is_named_by_roots: false,
-            restore_id: depot.restore_id(),
         })
-    }
-
-    /// The excursion that has a reading at `start`, and the start in its id. One that is interrupted may be of another line, and is left out unless
-    /// roots have listed it.
-    pub fn run_at(&self, numbering: &Numbering, (sensor, rule, start): Key) -> Option<(Time, &LocalExcursion)> {
-        let of_number = |&no: &SensorNo| {
-            let before = self.0.range((no, rule, Time::MIN)..=(no, rule, start)).next_back();
-            before.into_iter().chain(self.0.range((no, rule, start + 1)..=(no, rule, Time::MAX)).next())
-        };
-        let mut near = run_numbers(numbering, rule, &sensor).iter().flat_map(of_number);
-        let (key, it) = near.find(|(_, it)| it.extent.overlaps(start, start + 1))?;
-        (!it.is_interrupted || it.is_named_by_roots).then_some((key.2, it))
     }
 
     /// The excursions of an event's sensor under the versions of its rule that had ended by then.

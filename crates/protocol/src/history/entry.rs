@@ -100,7 +100,7 @@ pub enum Act {
         /// The log time up to which they were given up, with no word from their depot.
         written_off_to: Option<Time>,
     },
-    /// The time of the cursor that first had a fleet which retired some of a depot's sensors. Their runs were cut there.
+    /// The time of the cursor that first had a fleet which retired some of a depot's sensors. Their runs were cut there. Only release 0.5.0 made it.
     FleetShown {
         depot: DepotId,
         fleet: Version,
@@ -127,7 +127,7 @@ pub enum Act {
         /// Later times for some depots, by name.
         ahead: BTreeMap<String, Time>,
     },
-    /// A page has been sent. It is entered only if a repeated note answers it, which counts for no page that has not.
+    /// A page has been sent, and a repeated note answers it. Only release 0.5.0 made it.
     Paged {
         excursion: (Time, DepotId, SensorNo, RuleId),
         noticed_at: Option<Time>,

@@ -12,6 +12,7 @@ mod belated;
 mod comparing;
 mod cuts;
 mod depot_notes;
+mod earlier_entries;
 mod earlier_notes;
 mod edited_rules;
 mod events;
@@ -41,10 +42,11 @@ use tiertrack_query::{
     SensorNo, Shared, Stage, Time, Withdrawal, has_mark,
 };
 
+pub(super) use self::earlier_entries::RecalledPages;
 use self::merging::BySensor;
 use self::owed::AlertHistory;
 pub use self::owed::{OwedPage, Pages};
-pub(super) use self::recalled::{RecalledNotes, RecalledPages};
+pub(super) use self::recalled::RecalledNotes;
 use self::suspended::Suspended;
 use super::fair_shares::Excess;
 use super::overlaps::Repeat;

@@ -109,6 +109,7 @@ fn ends(world: &World) -> Vec<Option<Time>> {
 #[test]
 fn a_restore_keeps_the_date_of_a_cut_in_a_log_that_is_ahead() {
     let mut world = once_fast();
+    world.add_vault();
     play(&mut world, &[(Action::BackupRoots, 0), (Action::RetireSensor { depot: 1, sensor: 0 }, 60_000)]);
     let before = ends(&world);
     assert!(matches!(before[..], [Some(end)] if end < now(&world)));

@@ -674,6 +674,7 @@ fn a_restore_keeps_the_ends_of_an_old_images_runs_under_old_labels() {
     {
         let mut world = with_an_image(None, true);
         world.has_own_checker = true;
+        world.add_vault();
         // The relabel itself then cuts a run.
         (0..2).filter(|_| is_warm).for_each(|_| read(&mut world, 0, WARM, 10_000));
         play(&mut world, &first);

@@ -326,11 +326,12 @@ fn a_run_is_cut_at_its_rules_end_though_it_ended_under_a_hub_that_had_not_heard_
 
 /// It looks back again, and has got further or less far by its first report.
 #[test]
-fn roots_that_are_restored_from_before_a_rule_give_a_run_the_same_id() {
+fn roots_that_are_restored_from_before_a_rule_give_a_run_its_note_and_with_a_vault_the_same_id() {
     let runs = [(200, 200), (0, 200), (10, 10), (30, 30), (50, 50), (400, 0)];
-    for ((before, after), has_ended) in runs.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+    let ways = [(false, None), (true, None), (false, Some(20)), (true, Some(20))];
+    for ((before, after), (has_ended, vault)) in runs.into_iter().flat_map(|it| ways.map(|way| (it, way))) {
         let look_back = Pace { slice: 24, passes: 1, before_report: 1, rest: Duration::from_millis(500) };
-        let mut world = hushed(Plan { has_staff: true, look_back, ..plan() });
+        let mut world = hushed(Plan { has_staff: true, look_back, vault, ..plan() });
         let stay_warm = |world: &mut World, seconds| (0..seconds).for_each(|_| read(world, 0, WARM, 1000));
         stay_warm(&mut world, before);
         play(&mut world, &[(Action::BackupRoots, 0)]);
@@ -344,7 +345,8 @@ fn roots_that_are_restored_from_before_a_rule_give_a_run_the_same_id() {
         }
         play(&mut world, &[(Action::RestoreRoots, 0)]);
         stay_warm(&mut world, 200);
-        assert_eq!(at_root(world).last(), Some(&(id, "a".into())), "{before} {after} {has_ended}");
+        let (listed, note) = at_root(world).pop().unwrap();
+        assert!(note == "a" && (listed == id || vault.is_none()), "{before} {after} {has_ended} {vault:?}");
     }
 }
 

@@ -130,6 +130,7 @@ fn a_restored_row_does_not_claim_to_cover_a_reopened_depot_that_it_leaves_out() 
 
 fn an_excursion_ends_at_the_move_that_cut_it(is_backup_older: bool) {
     let mut world = backed_up();
+    is_backup_older.then(|| world.add_vault());
     (0..8).for_each(|_| read(&mut world, 0, WARM, 1000));
     play(&mut world, &[(Action::MoveSensor { depot: 1, sensor: 0, to: 2 }, 20_000)]);
     let [(_, Some(before))] = spans(&world)[..] else { panic!("the move has cut nothing") };
@@ -194,8 +195,10 @@ fn closing_a_depot_that_restored_roots_await_leaves_its_readings_where_they_had_
     assert_eq!(cursors.map(|it| (it.readings, it.pending)), [(2, 0), (0, 0)]);
 }
 
-fn each_rule_keeps_its_excursion(is_changed_thrice: bool, slice: u64) {
+/// In an epoch, three changes may give them other ids.
+fn each_rule_keeps_its_excursion(is_changed_thrice: bool, has_vault: bool, slice: u64) {
     let mut world = backed_up();
+    has_vault.then(|| world.add_vault());
     // Every real depot keeps a list of its own.
     world.plan.has_staff = true;
     world.sites[1].look_back = Pace { slice, passes: 1, before_report: 1, rest: Duration::from_millis(300) };
@@ -208,7 +211,11 @@ fn each_rule_keeps_its_excursion(is_changed_thrice: bool, slice: u64) {
     }
     let ids = |World { control, .. }: &World| {
         let (record, catalog) = (control.state.excursions(), control.state.catalog());
-        Vec::from_iter(record.newest_first(None, false).map(|(id, it)| (record.text_of(catalog, id), it.is_cut)))
+        Vec::from_iter(
+            record
+                .newest_first(None, false)
+                .map(|(id, it)| ((has_vault || !is_changed_thrice).then(|| record.text_of(catalog, id)), it.is_cut)),
+        )
     };
     let before = ids(&world);
     assert_eq!(before.len(), if is_changed_thrice { 4 } else { 2 });
@@ -221,7 +228,9 @@ fn each_rule_keeps_its_excursion(is_changed_thrice: bool, slice: u64) {
 
 #[test]
 fn a_restore_keeps_excursions_ids_after_three_changes_of_their_rule() {
-    SLICES.into_iter().for_each(|slice| each_rule_keeps_its_excursion(true, slice));
+    for has_vault in [true, false] {
+        SLICES.into_iter().for_each(|slice| each_rule_keeps_its_excursion(true, has_vault, slice));
+    }
 }
 
 fn a_destroyed_depots_readings_still_count(is_backup_older: bool) {
@@ -312,7 +321,7 @@ fn without_their_triggers_a_restore_changes_none_of_these() {
     a_moved_loggers_memory_keeps_its_labels(false);
     a_row_has_the_reopened_depot_that_it_covers(false);
     an_excursion_ends_at_the_move_that_cut_it(false);
-    SLICES.into_iter().for_each(|slice| each_rule_keeps_its_excursion(false, slice));
+    SLICES.into_iter().for_each(|slice| each_rule_keeps_its_excursion(false, false, slice));
     a_destroyed_depots_readings_still_count(false);
     an_order_to_discard_stays_on_the_audit_log(false);
     [None, Some(HOUR)].into_iter().for_each(|always| a_run_is_judged_as_it_was(always, always));

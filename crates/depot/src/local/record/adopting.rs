@@ -133,7 +133,6 @@ impl Record {
             may_repeat: false,
             is_interrupted: false,
             is_named_by_roots: self.0.get(&key).is_none_or(|it| it.is_named_by_roots || it.ordinal != ordinal),
-            restore_id: depot.restore_id(),
             rule,
             limit,
             last_told,

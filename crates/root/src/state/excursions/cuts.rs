@@ -1,8 +1,6 @@
 //! Ends runs from outside: at the end of their rule, or the retirement of their sensor.
 
 use tiertrack_protocol::Cursor;
-use tiertrack_protocol::history::Act;
-use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_query::{DepotId, ExcursionEvent, Relabels, Sensor, SensorNo, Stage, Time};
 
 use super::{ExcursionId, Report};
@@ -93,7 +91,7 @@ impl State {
     }
 
     /// A sensor that has an event after it ended was still working on this disk, which is an old copy. Its run is cut as at
-    /// any retirement, and not where another disk heard of that. Restored roots cut it where earlier ones did.
+    /// any retirement, and not where another disk heard of that. Or else where release 0.5.0 had.
     pub(super) fn cut_outlasting(&mut self, Report { depot, before, relabels }: Report, events: &[ExcursionEvent]) {
         let (time, entry) = (self.cursor(depot).time, &self.catalog.depots[depot as usize]);
         let was_retired = |it: &ExcursionEvent| {
@@ -122,34 +120,9 @@ impl State {
             self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
             is_news |= recalled.is_none();
         }
-        if is_news {
+        if is_news && self.is_as_release_0_5 {
             self.record_cut(depot);
         }
-    }
-
-    /// After a restore, one report can show a retired sensor's run and an old copy's later one. Earlier roots cut the first in between.
-    pub(super) fn cut_before_later_run(&mut self, Report { depot, relabels, .. }: Report, event: ExcursionEvent) {
-        let ExcursionEvent { rule, sensor, at, stage: Stage::Confirmed(later), .. } = event else { return };
-        let entry = &self.catalog.depots[depot as usize];
-        if entry.revived.contains_key(&sensor)
-            && let Some(&start) = self.excursions.open.get(&(depot, sensor, rule)).filter(|&&start| start < later)
-            && let Some(fleet) = entry.sensors[usize::from(sensor)].retired
-            && let Some(shown_at) = self.timed_ends.shown_at(depot, fleet)
-            && let Some(cut) = self.timed_ends.cut_from(depot, shown_at.max(start)).filter(|&cut| cut < at)
-            && let id = (ExcursionId { start, depot, sensor, rule })
-            && self.under_last_number(id, relabels) == id
-        {
-            let end = self.or_by_rule(id, cut);
-            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
-        }
-    }
-
-    /// Call when runs are cut at a depot's cursor.
-    pub(super) fn record_cut(&mut self, depot: DepotId) {
-        let Cursor { fleet, time: at, .. } = self.cursor(depot);
-        // If the log is ahead, restored roots take the entry's time for the date of the cut.
-        let time = self.ticked_at.filter(|&now| at <= now + CLOCK_TOLERANCE).unwrap_or(self.date_of(depot, at));
-        self.record_new(String::new(), time, Act::FleetShown { depot, fleet, at });
     }
 
     pub(super) fn cut_overtaken(&mut self, depot: DepotId, relabels: &Relabels) {

@@ -522,7 +522,7 @@ fn owed_after_restore(first: &State, events: &[ExcursionEvent], is_history_first
 }
 
 #[test]
-fn a_repeated_note_outlives_a_restore_but_still_stops_no_page_that_has_not_been_sent() {
+fn a_repeated_note_stops_only_a_page_that_has_been_sent_and_so_none_in_an_epoch() {
     let (id, events) =
         (ExcursionId { start: at(10), depot: 0, sensor: 0, rule: 0 }, [event(15, Stage::Confirmed(at(10)))]);
     // Each is a note, the page that follows the maintenance, or a second maintenance.
@@ -544,7 +544,7 @@ fn a_repeated_note_outlives_a_restore_but_still_stops_no_page_that_has_not_been_
         }
         assert_eq!(state.pages().owed(at(LAST)).any(|it| it.2.is_taken), is_taken, "{steps}");
         let owed = owed_after_restore(&state, &events, is_history_first);
-        assert_eq!(Vec::from_iter(owed.iter().map(|it| [it.1.is_taken, it.1.is_paid])), [[is_taken; 2]], "{steps}");
+        assert_eq!(Vec::from_iter(owed.iter().map(|it| [it.1.is_taken, it.1.is_paid])), [[false; 2]], "{steps}");
     }
 }
 

@@ -1,22 +1,18 @@
-//! What only the roots know of an excursion: their own notes, the pages that repeated ones rest on, and where they cut it.
-//!
-//! Depots send the rest again after a restore or a migration. So these are entered in the history, and wait for that.
+//! The roots' own notes, which no depot sends again after an epoch or a migration. So they are entered in the history, and wait for
+//! their excursions to be listed again.
 
 use itertools::Itertools;
-use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::Act;
 use tiertrack_protocol::notes::GivenNote;
 use tiertrack_protocol::timing::STALE_AFTER;
-use tiertrack_query::{DepotId, ExcursionEvent, RuleId, SensorNo, Time};
+use tiertrack_query::{DepotId, RuleId, SensorNo, Time};
 
 use super::ExcursionId;
-use crate::{Notice, State};
+use crate::State;
 
 /// In order. Each waits for its excursions to be listed again.
 pub(in crate::state) type RecalledNotes = Vec<(Vec<ExcursionId>, GivenNote)>;
-/// Likewise, each with its `noticed_at` and the time of its entry.
-pub(in crate::state) type RecalledPages = Vec<(ExcursionId, Option<Time>, Time)>;
 
 impl State {
     pub(super) fn record_note(&mut self, ids: &[ExcursionId], given: &GivenNote) {
@@ -47,39 +43,6 @@ impl State {
         };
         let waiting = self.attach(vec![(ids.filter(is_same).collect(), given)], State::add_note);
         self.catch_up.audited_notes.extend(waiting);
-    }
-
-    /// Call when an excursion has paged, or has had a note repeated.
-    pub(in crate::state) fn record_page_if_needed(&mut self, id: ExcursionId, now: Time) {
-        let notice = self.excursions.notice(id).filter(|it| self.pages().is_taken_by_repeat(id, it, now));
-        if let Some(noticed_at) = notice.map(|it| it.noticed_at) {
-            let excursion = (id.start, id.depot, id.sensor, id.rule);
-            self.record_new(String::new(), now, Act::Paged { excursion, noticed_at });
-        }
-    }
-
-    pub(in crate::state) fn recall_page(
-        &mut self,
-        (start, depot, sensor, rule): (Time, DepotId, SensorNo, RuleId),
-        noticed_at: Option<Time>,
-        time: Time,
-    ) {
-        self.catch_up.pages.push((ExcursionId { start, depot, sensor, rule }, noticed_at, time));
-        self.attach_recalled_pages();
-    }
-
-    /// One that no repeated note answers here may have been another page, so that is sent again.
-    fn attach_recalled_pages(&mut self) {
-        for waiting @ (id, noticed_at, time) in std::mem::take(&mut self.catch_up.pages) {
-            let sent = Notice { fired_at: Some(time), noticed_at, ..Notice::default() };
-            match self.listed_again(id, time) {
-                Some(id) if self.pages().is_taken_by_repeat(id, &sent, time) => {
-                    self.excursions.outbox.fired(id, noticed_at, time);
-                }
-                Some(_) => {}
-                None => self.catch_up.pages.push(waiting),
-            }
-        }
     }
 
     /// Call in the command that lists an excursion, so that one which had been taken does not page again, and at each tick.
@@ -117,7 +80,7 @@ impl State {
     }
 
     /// The excursion with this id. Once its depot has told of all that it had when the note was made, any that has the start of that run will do.
-    fn listed_again(&self, id: ExcursionId, noted_at: Time) -> Option<ExcursionId> {
+    pub(super) fn listed_again(&self, id: ExcursionId, noted_at: Time) -> Option<ExcursionId> {
         let (record, sensors) = (&self.excursions, &self.catalog.depots.get(id.depot as usize)?.sensors);
         let cursor = self.cursor(id.depot);
         if record.get(id).is_some() {
@@ -138,18 +101,5 @@ impl State {
         let has_start =
             |it: &ExcursionId| record.get(*it).is_some_and(|run| run.extent(*it).overlaps(id.start, id.start + 1));
         namesakes.filter(has_start).max_by_key(|it| (it.rule == id.rule, it.rule))
-    }
-
-    /// Call when a report has moved a depot's cursor on from `before`, and before its `events` are taken.
-    pub(in crate::state) fn record_fleet_shown(&mut self, depot: DepotId, before: Cursor, events: &[ExcursionEvent]) {
-        let Cursor { fleet, looking_back, .. } = self.cursor(depot);
-        if fleet == before.fleet || self.timed_ends.shown_at(depot, fleet).is_some() {
-            return;
-        }
-        let mut sensors = self.catalog.depots[depot as usize].sensors.iter();
-        let has_runs = !events.is_empty() || looking_back.is_some() || self.excursions.open_at(depot).next().is_some();
-        if has_runs && sensors.any(|it| it.is_retired_by(fleet) && !it.is_retired_by(before.fleet)) {
-            self.record_cut(depot);
-        }
     }
 }
