@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 use tiertrack_protocol::history::{Block, Head, PROOF_BYTES};
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{HubToRoot, RootToHub};
-use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::timing::GIVE_UP;
+use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::wire::{Decoder, Encoder};
 use tiertrack_protocol::{Conn, Peer};
 
@@ -17,6 +16,8 @@ use super::history::Signer;
 use crate::State;
 use crate::state::restore::Proof;
 
+/// For each of its two answers. One that misses that is asked again when it next dials.
+const PATIENCE: Duration = Duration::from_secs(3);
 /// The longest proof, however badly it compresses.
 const MOST_BYTES: usize = PROOF_BYTES + PROOF_BYTES / 4;
 
@@ -40,7 +41,7 @@ impl Outsiders {
         self.0.extract_if(.., |_, older| older.peer.name == peer.name).for_each(|(conn, _)| out.close(conn));
         let (mut encoder, decoder) = (Encoder::default(), Decoder::default());
         out.send(conn, signposts.into_iter().chain([RootToHub::WantHead]).flat_map(|it| encoder.encode(&it)).collect());
-        let ends_at = now + GIVE_UP;
+        let ends_at = now + PATIENCE;
         self.0.insert(conn, Interview { peer, encoder, decoder, unread: Vec::new(), received: 0, head: None, ends_at });
     }
 
@@ -66,7 +67,7 @@ impl Outsiders {
                 match (message, interview.head) {
                     (HubToRoot::HasHistory(head), None) => match state.proof_wanted(&interview.peer.name, head) {
                         Some(from) => {
-                            interview.head = Some(head);
+                            (interview.head, interview.ends_at) = (Some(head), now + PATIENCE);
                             out.send(conn, interview.encoder.encode(&RootToHub::WantProof(from)));
                         }
                         None => is_over = true,
