@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::Machine;
 use crate::digests::{self, Recent, Verdict};
@@ -19,7 +19,8 @@ const ROUND: Duration = Duration::from_millis(250);
 pub(crate) fn own<M: Machine>(shared: &Shared<M>) -> Checkup {
     let running = shared.running().ok();
     let digests = running.map(|running| running.digests.lock().recent.clone()).unwrap_or_default();
-    Checkup { id: running.map(|running| *running.raft.node_id()), digests, trouble: shared.trouble() }
+    let (id, wants_comparison) = (running.map(|running| *running.raft.node_id()), shared.health.wanted_comparison());
+    Checkup { id, digests, wants_comparison, trouble: shared.trouble() }
 }
 
 pub(crate) async fn run<M: Machine>(shared: &Shared<M>) {
@@ -29,6 +30,7 @@ pub(crate) async fn run<M: Machine>(shared: &Shared<M>) {
         let mut checkups = ask_all(shared).await;
         checkups.insert(shared.config.name.clone(), own(shared));
         note_troubles(shared, &checkups);
+        shared.wanted_comparison.send_replace(checkups.values().filter_map(|it| it.wants_comparison).max());
 
         let Ok(running) = shared.running() else { continue };
         let voters = running.membership().voter_ids().collect();
@@ -51,7 +53,7 @@ async fn ask_all<M: Machine>(shared: &Shared<M>) -> BTreeMap<String, Checkup> {
     }
     members.remove(&shared.config.name);
     let ask = async |(name, member): (String, Member)| {
-        let unheard = |why| Checkup { id: None, digests: Recent::new(), trouble: Some(why) };
+        let unheard = |why| Checkup { id: None, digests: Recent::new(), wants_comparison: None, trouble: Some(why) };
         let checkup = match shared.peers.call(&member, &Request::Checkup, PATIENCE).await {
             Ok(Reply::Checkup(checkup)) => checkup,
             Ok(_) => unheard("its reply does not fit the request".into()),
@@ -74,13 +76,19 @@ fn note_troubles<M: Machine>(shared: &Shared<M>, checkups: &BTreeMap<String, Che
     }
 }
 
-/// Calls for a comparison whenever one is due, if this member leads and has others to compare with.
+/// Calls for a comparison whenever one is due, or a member has a state to save, if this one leads and has others to compare with.
 pub(crate) async fn call_for_digests<M: Machine>(shared: &Shared<M>, running: &Running<M>) {
+    let (mut wanted, mut last_call) = (shared.wanted_comparison.subscribe(), None);
+    let may_call = || running.raft.is_leader() && running.membership().nodes().count() > 1;
     loop {
-        sleep(shared.config.compare_every).await;
-        if running.raft.is_leader() && running.membership().nodes().count() > 1 && running.digests.lock().is_rested() {
-            // It fails only if this member no longer leads, and then the next leader calls for one.
-            running.raft.client_write(Batch::COMPARE).await.ok();
+        let is_wanted = wanted.wait_for(|&at| at > last_call && may_call() && !running.digests.lock().is_busy());
+        let is_wanted = timeout(shared.config.compare_every, is_wanted).await.is_ok();
+        if is_wanted || may_call() && running.digests.lock().is_rested() {
+            // It fails only if this member no longer leads, or has lost its majority.
+            match running.raft.client_write(Batch::COMPARE).await {
+                Ok(written) => last_call = Some(written.log_id),
+                Err(_) => sleep(ROUND).await,
+            }
         }
     }
 }

@@ -40,10 +40,14 @@ impl Digests {
         self.recent.drain(..self.recent.len().saturating_sub(KEPT));
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.busy_since.is_some()
+    }
+
     pub fn is_rested(&self) -> bool {
         // A pause of the process makes one slow, and says nothing of what the next will cost.
         let took = self.took[0].min(self.took[1]);
-        self.busy_since.is_none() && self.ended.is_none_or(|ended| ended.elapsed() >= REST_PER_DIGEST * took)
+        !self.is_busy() && self.ended.is_none_or(|ended| ended.elapsed() >= REST_PER_DIGEST * took)
     }
 }
 

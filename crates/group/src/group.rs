@@ -20,6 +20,7 @@ use crate::data_dir::FOLDER;
 use crate::health::{Fault, Health};
 use crate::log::Log;
 use crate::peers::{Peers, patience_for};
+use crate::rollback_marker::Disk;
 use crate::room::Room;
 use crate::shared::{Barrier, Leader, Question, Raft, Running, Shared, Start, THINKING, is_settled_voter};
 use crate::types::{Batch, Id, LogId, Member, Types};
@@ -89,6 +90,8 @@ impl<M: Machine> Group<M> {
             leader: watch::Sender::new(None),
             last_refusal: Mutex::new(Unavailable::Joining),
             is_serving: AtomicBool::new(false),
+            wanted_comparison: watch::Sender::new(None),
+            last_look: Mutex::default(),
             set_aside: Mutex::default(),
             troubles: Mutex::new(troubles),
             running: OnceLock::new(),
@@ -117,8 +120,12 @@ impl<M: Machine> Group<M> {
             }
             let store = shared.store.lock().take();
             if let Some(store) = store {
-                if result.is_ok() && shared.health.fault().is_none() && shared.running.get().is_some() {
-                    save_at_stop::<M>(&shared.config, &store.log).await;
+                if let Some(running) =
+                    shared.running.get().filter(|_| result.is_ok() && shared.health.fault().is_none())
+                {
+                    let applied = running.raft.metrics().borrow_watched().last_applied;
+                    let look = shared.last_look.lock().take().zip(applied);
+                    save_at_stop::<M>(&shared.config, &store.log, look).await;
                 }
                 store.log.close().await;
             }
@@ -143,6 +150,13 @@ impl<M: Machine> Group<M> {
 
     pub fn stop(&self) {
         self.0.stop.send_replace(true);
+    }
+
+    /// [`Group::stop`], with a look at the last state that was applied, unless the stop is not clean. No other member may be left to
+    /// compare it with, so it is made afresh from the disk.
+    pub fn stop_and_look(&self, look: impl FnOnce(&M) + Send + 'static) {
+        *self.0.last_look.lock() = Some(Box::new(look));
+        self.stop();
     }
 
     /// Answers a stream that the member called `peer` opened, until it ends.
@@ -171,11 +185,16 @@ impl<M: Machine> Group<M> {
     }
 
     /// Call after a [`Group::read`] whose result is to outlive this member. Waits until a majority has had the same state since, and fails if
-    /// this member is outvoted. If states have never been compared, or its `patience` runs out, it waits only for any dispute to end.
-    pub async fn confirmed(&self, patience: Duration) -> Result<(), Unavailable> {
+    /// this member is outvoted.
+    pub async fn confirmed(&self) -> Result<(), Unavailable> {
         let metrics = self.0.running()?.raft.metrics().borrow_watched().clone();
         let next = metrics.last_applied.map(|at| LogId::new(at.leader_id, metrics.last_log_index.unwrap_or(0) + 1));
-        self.0.health.confirmed(next, patience).await
+        self.0.health.confirmed(next).await
+    }
+
+    /// Whether its disk was known, as it was opened, to be no old copy.
+    pub fn had_proven_disk(&self) -> bool {
+        self.0.store.lock().as_ref().is_some_and(|store| matches!(store.disk, Disk::New | Disk::Intact))
     }
 
     /// Whether its data has been opened, so that the state is at least that of its last snapshot.
@@ -265,9 +284,9 @@ impl<M: Machine> Group<M> {
 }
 
 /// If this fails, a later release replays the log, as after a crash.
-async fn save_at_stop<M: Machine>(config: &Config, log: &Log) {
+async fn save_at_stop<M: Machine>(config: &Config, log: &Log, look: Option<(stopped::Look<M>, LogId)>) {
     let (folder, entries) = (config.data.join(FOLDER), log.entries());
-    let saved = spawn_blocking(move || stopped::save::<M>(&folder, entries)).await;
+    let saved = spawn_blocking(move || stopped::save::<M>(&folder, entries, look)).await;
     if let Err(error) = saved.unwrap_or_else(|panic| Err(panic.into())) {
         tracing::warn!("cannot save the state for a later release: {error}");
     }
@@ -276,6 +295,7 @@ async fn save_at_stop<M: Machine>(config: &Config, log: &Log) {
 async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
     let (store, mut replica, floor) = admission::admit(shared).await?;
     stopped::discard(&shared.config.data.join(FOLDER));
+    shared.health.set_has_peers(!shared.config.peers.is_empty());
     replica.watcher = shared.watcher.clone();
     let reached_floor = || store.log.last() >= floor.last;
     store.proven.store(reached_floor(), Ordering::Release);
@@ -310,6 +330,7 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
             let leader = {
                 let metrics = metrics.borrow_watched();
                 metrics.running_state.clone().map_err(Error::stopped)?;
+                shared.health.set_has_peers(metrics.membership_config.voter_ids().ne([metrics.id]));
                 leader_in(&metrics).filter(|_| shared.room.check().is_ok())
             };
             shared.leader.send_if_modified(|known| std::mem::replace(known, leader.clone()) != leader);

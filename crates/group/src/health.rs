@@ -3,10 +3,8 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::timeout;
 
 use crate::Unavailable;
 use crate::digests::Verdict;
@@ -38,6 +36,10 @@ pub(crate) struct Health {
     fault: watch::Sender<Option<Fault>>,
     /// The last on its state, with the entry that it is of.
     verdict: watch::Sender<Option<(LogId, Verdict)>>,
+    /// The last entry whose state has been waiting for a verdict.
+    awaited: watch::Sender<Option<LogId>>,
+    /// Whether any other member has a vote, and so a state to compare with.
+    has_peers: watch::Sender<bool>,
     snapshot_is_suspect: Arc<AtomicBool>,
 }
 
@@ -72,19 +74,26 @@ impl Health {
         }
     }
 
-    /// Waits until a majority has had this member's state at or after an entry. If states have never been compared, or the next
-    /// comparison takes longer than its `patience`, it waits only for any dispute to end.
-    pub async fn confirmed(&self, at: Option<LogId>, patience: Duration) -> Result<(), Unavailable> {
-        let mut verdicts = self.verdict.subscribe();
-        let wait = async {
-            timeout(patience, verdicts.wait_for(|it| it.is_none_or(|(last, _)| Some(last) >= at))).await.ok();
-            verdicts.wait_for(|it| !is_disputed(it)).await.ok();
-        };
+    pub fn set_has_peers(&self, has_peers: bool) {
+        self.has_peers.send_if_modified(|known| std::mem::replace(known, has_peers) != has_peers);
+    }
+
+    /// Waits until a majority has had this member's state at or after an entry, and asks for a comparison meanwhile.
+    pub async fn confirmed(&self, at: Option<LogId>) -> Result<(), Unavailable> {
+        self.awaited.send_modify(|last| *last = at.max(*last));
+        let (mut verdicts, mut has_peers) = (self.verdict.subscribe(), self.has_peers.subscribe());
         tokio::select! {
-            () = wait => {}
+            _ = verdicts.wait_for(|it| confirms(it, at)) => {}
+            _ = has_peers.wait_for(|&has| !has) => {}
             () = self.failed() => {}
         }
         self.may_take_part()
+    }
+
+    /// An entry after which this member wants states to be compared.
+    pub fn wanted_comparison(&self) -> Option<LogId> {
+        let awaited = *self.awaited.borrow();
+        awaited.filter(|_| !confirms(&self.verdict.borrow(), awaited))
     }
 
     /// The file may have been damaged since it was written. The state in memory can replace it.
@@ -95,6 +104,10 @@ impl Health {
     pub fn take_suspicion_of_snapshot(&self) -> bool {
         self.snapshot_is_suspect.swap(false, Ordering::Relaxed)
     }
+}
+
+fn confirms(verdict: &Option<(LogId, Verdict)>, at: Option<LogId>) -> bool {
+    verdict.is_some_and(|(last, verdict)| Some(last) >= at && verdict == Verdict::Confirmed)
 }
 
 fn is_disputed(verdict: &Option<(LogId, Verdict)>) -> bool {

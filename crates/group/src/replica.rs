@@ -168,9 +168,6 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
 
 type Encoder = Box<dyn FnOnce() -> Vec<u8> + Send + Sync>;
 
-/// A few comparisons of a state of ordinary size. Those of a huge one are further apart, and its log must not grow for that long.
-const CONFIRMED_WITHIN: Duration = Duration::from_secs(10);
-
 /// A captured state, to be encoded and saved while applying goes on.
 ///
 /// It is saved only once other members have had the same. One that went wrong in memory would otherwise replace the log that is right, and
@@ -188,7 +185,7 @@ impl RaftSnapshotBuilder<Types> for Builder {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let encoder = self.encoder.take().ok_or_else(|| io::Error::other("the state was not captured"))?;
-        self.health.confirmed(self.meta.last_log_id, CONFIRMED_WITHIN).await.map_err(io::Error::other)?;
+        self.health.confirmed(self.meta.last_log_id).await.map_err(io::Error::other)?;
         let (meta, snapshots, replay) = (self.meta.clone(), self.snapshots.clone(), self.replay.clone());
         spawn_blocking(move || {
             let began = Instant::now();

@@ -92,6 +92,9 @@ pub(crate) struct Shared<M: Machine> {
     pub last_refusal: Mutex<Unavailable>,
     /// Whether the last attempt succeeded.
     pub is_serving: AtomicBool,
+    /// The last entry after which any member has wanted states to be compared.
+    pub wanted_comparison: watch::Sender<Option<LogId>>,
+    pub last_look: Mutex<Option<crate::stopped::Look<M>>>,
     pub set_aside: Mutex<Option<SetAside>>,
     /// What the last checkup found, by member.
     pub troubles: Mutex<BTreeMap<String, Option<String>>>,

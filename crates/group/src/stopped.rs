@@ -15,17 +15,25 @@ use crate::types::{Batch, Contents, Entry, LogId, Meta};
 
 const FILE: &str = "stopped";
 
-/// It starts from the snapshot, and not from the running machine, which callers may still be reading.
-pub(crate) fn save<M: Machine>(folder: &Path, entries: Vec<Entry>) -> io::Result<()> {
+pub(crate) type Look<M> = Box<dyn FnOnce(&M) + Send>;
+
+/// It starts from the snapshot, and not from the running machine, which callers may still be reading. It gives a `look` at the state
+/// after one entry.
+pub(crate) fn save<M: Machine>(
+    folder: &Path,
+    entries: Vec<Entry>,
+    mut look: Option<(Look<M>, LogId)>,
+) -> io::Result<()> {
     let (meta, state) = snapshot::read_if_any(&folder.join(SNAPSHOT)).map_err(io::Error::other)?.unzip();
     let mut meta = meta.unwrap_or_default();
     let applied = meta.last_log_id.map(|it| it.index);
     let mut later = entries.into_iter().filter(|it| Some(it.log_id.index) > applied).peekable();
-    if later.peek().is_none() {
+    if later.peek().is_none() && look.is_none() {
         return Ok(());
     }
     let mut machine = state.map(|state| M::restore(&state)).transpose()?.unwrap_or_default();
     for Entry { log_id, payload } in later {
+        look.take_if(|it| it.1 < log_id).into_iter().for_each(|(look, _)| look(&machine));
         meta.last_log_id = Some(log_id);
         if let EntryPayload::Normal(batch) = payload
             && batch != Batch::COMPARE
@@ -36,6 +44,7 @@ pub(crate) fn save<M: Machine>(folder: &Path, entries: Vec<Entry>) -> io::Result
             }
         }
     }
+    look.into_iter().for_each(|(look, _)| look(&machine));
     snapshot::write_to(&folder.join(FILE), &meta, &machine.snapshot()())
 }
 

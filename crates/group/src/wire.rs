@@ -119,6 +119,8 @@ pub(crate) struct Checkup {
     /// `None` until it takes part.
     pub id: Option<Id>,
     pub digests: Recent,
+    /// It has a state to save, and needs a comparison at or after this entry.
+    pub wants_comparison: Option<LogId>,
     pub trouble: Option<String>,
 }
 

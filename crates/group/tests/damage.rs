@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use harness::{ASSERTION, Cluster, List, POISON, SNAPSHOT_EVERY, eventually};
+use harness::{ASSERTION, Cluster, List, POISON, SNAPSHOT_EVERY, UNSEEN, eventually};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -336,7 +336,8 @@ async fn a_member_that_alone_panics_starts_again_and_rebuilds_only_if_that_does_
     for is_saved in [false, true] {
         let (cluster, _) = with_snapshots(3).await;
         let odd = cluster.ranks().await[1].clone();
-        let mut list = skew(&cluster, std::slice::from_ref(&odd)).await;
+        cluster.member(&odd).read(|list| list.skew(UNSEEN));
+        let mut list = cluster.grow_to(LENGTH + 1).await;
         if is_saved {
             let applied = cluster.member(&odd).status().applied;
             list = cluster.grow_to(LENGTH + 2 * SNAPSHOT_EVERY).await;
@@ -425,14 +426,31 @@ async fn a_member_that_goes_wrong_in_memory_answers_until_the_next_comparison() 
 
 #[tokio::test]
 async fn a_state_that_has_gone_wrong_in_memory_is_not_confirmed_and_the_others_are() {
-    let cluster = Cluster::started(3).await;
+    let (cluster, _) = with_snapshots(3).await;
     let ranks = cluster.ranks().await;
-    let (odd, right, patience) = (cluster.member(&ranks[1]), cluster.member(&ranks[0]), Duration::from_secs(60));
-    // Nothing is waited for until states have first been compared.
-    eventually(async || tokio::time::timeout(Duration::from_millis(10), odd.confirmed(patience)).await.err()).await;
-    skew(&cluster, &ranks[1..2]).await;
-    assert!(odd.confirmed(patience).await.is_err());
-    assert_eq!(right.confirmed(patience).await, Ok(()));
+    let (odd, right) = (cluster.member(&ranks[1]), cluster.member(&ranks[0]));
+    let list = skew(&cluster, &ranks[1..2]).await;
+    eventually(async || (odd.read(|own| own.numbers().len()) == list.len()).then_some(())).await;
+    assert!(odd.confirmed().await.is_err());
+    assert_eq!(right.confirmed().await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_snapshot_calls_for_a_comparison_however_seldom_those_are() {
+    let (cluster, _) = with_snapshots(3).await;
+    let odd = cluster.ranks().await[1].clone();
+    skew(&cluster, std::slice::from_ref(&odd)).await;
+    let list = cluster.grow_to(LENGTH + SNAPSHOT_EVERY).await;
+    await_rebuild(&cluster, &odd).await;
+    cluster.expect_everywhere(&list).await;
+}
+
+#[tokio::test]
+async fn the_last_look_at_a_stop_is_free_of_what_went_wrong_in_memory() {
+    let (cluster, _) = with_snapshots(1).await;
+    let (wrong, (tell, told)) = (skew(&cluster, &["r1".into()]).await, tokio::sync::oneshot::channel());
+    cluster.member("r1").stop_and_look(|list| drop(tell.send(list.numbers())));
+    assert_eq!(told.await.unwrap(), Vec::from_iter(0..wrong.len() as u64));
 }
 
 #[tokio::test]

@@ -408,6 +408,8 @@ pub enum HubToRoot {
     ArchiveLacksFleet,
     /// As in [`DepotToHub::Awaiting`], each after its depot.
     Awaiting(Vec<(String, crate::fetch::Awaited)>),
+    /// Comes before [`HubToRoot::Resumed`], if a heartbeat has given a later version than [`Sync::known_to`].
+    KnowsOfLater,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -717,6 +719,8 @@ pub struct Sync {
     pub restore_id: u64,
     /// The catalog's history, as it was when this link was made active.
     pub history: Head,
+    /// If the roots' state may be an old one, the last [`RootHeartbeat::version`] that it accounts for.
+    pub known_to: Option<u64>,
     pub horizon: Horizon,
     pub members: BTreeMap<DepotId, Membership>,
     /// If it has this list of depots that are not members, then any that it does not name at all is just as the hub last reported.
@@ -840,4 +844,6 @@ pub struct RootHeartbeat {
     pub budget_clock: Option<Mono>,
     /// The total of the bytes that it may put back in its dial bucket.
     pub repaid: u64,
+    /// That of the root's state, once it has no more use for the last that this hub was given.
+    pub version: Option<u64>,
 }

@@ -272,7 +272,7 @@ pub struct Applied {
     pub outcome: Outcome,
     /// The state's version afterwards.
     pub(crate) version: u64,
-    pub(crate) vault: (crate::vault::Position, crate::vault::Standing),
+    pub(crate) vault: (crate::vault::Position, crate::vault::Standing, crate::vault::Title),
     /// The hubs that are sent a packet at once, until credit has been put in it.
     pub(crate) addressed: std::collections::BTreeSet<HubId>,
     pub(crate) mail: Vec<(LinkId, Mail)>,

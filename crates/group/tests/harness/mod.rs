@@ -28,6 +28,8 @@ pub const SLOW: u64 = u64::MAX;
 pub const POISON: u64 = u64::MAX - 1;
 /// Adding this panics unless the list so far is 0, 1, 2 and so on.
 pub const ASSERTION: u64 = u64::MAX - 2;
+/// A digest, which need not cover all of a state, misses an error of this much.
+pub const UNSEEN: u64 = 1 << 63;
 
 /// A list of numbers. Adding one gives the new length.
 #[derive(Default)]
@@ -78,8 +80,8 @@ impl Machine for List {
     }
 
     fn digest(&self) -> impl FnOnce() -> u64 + Send + 'static {
-        let snapshot = self.snapshot();
-        move || crc32fast::hash(&snapshot()).into()
+        let seen = Vec::from_iter(self.0.iter().map(|number| number % UNSEEN));
+        move || crc32fast::hash(&postcard::to_stdvec(&seen).unwrap()).into()
     }
 }
 

@@ -76,11 +76,13 @@ struct RootLink {
     decoder: Decoder<RootToHub>,
 }
 
-/// What the roots last said had been used of the limit, and which roots those were.
+/// What the roots last said had been used of the limit, which roots those were, and the version of their state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Minute {
     synced: (u64, u64),
     usage: Usage,
+    #[serde(default)]
+    version: u64,
 }
 
 pub(super) struct Uplink {
@@ -103,6 +105,8 @@ pub(super) struct Uplink {
     handed_on: (Usage, Mono),
     /// When it last found that the roots had been restored, and the time before.
     restored_at: [Mono; 2],
+    /// The last that a heartbeat gave of the roots' state. It shows later roots that theirs is old.
+    version: u64,
     /// The last reading of the budget's clock that a root with a leader gave, and when.
     budget_clock: Option<(Mono, Mono)>,
     /// How far past its credit it may go without asking: one second of its share.
@@ -140,6 +144,7 @@ impl Uplink {
             usage: (Usage::default(), clock),
             handed_on: (Usage::default(), clock),
             restored_at: [Mono::LONG_AGO; 2],
+            version: 0,
             budget_clock: None,
             overdraft: 0,
             blocked_at: None,
@@ -165,11 +170,12 @@ impl Uplink {
 
     /// With its age.
     pub fn minute(&self, clock: Mono) -> (Minute, Duration) {
-        (Minute { synced: self.synced_earlier.unwrap_or(self.synced), usage: self.usage.0 }, clock - self.usage.1)
+        let synced = self.synced_earlier.unwrap_or(self.synced);
+        (Minute { synced, usage: self.usage.0, version: self.version }, clock - self.usage.1)
     }
 
     pub fn inherit_minute(&mut self, minute: Minute, age: Duration) {
-        self.synced_earlier = Some(minute.synced);
+        (self.synced_earlier, self.version) = (Some(minute.synced), minute.version);
         self.usage = (minute.usage, self.started_at - age.clamp(Duration::ZERO, 2 * MINUTE));
     }
 
@@ -384,7 +390,8 @@ impl Uplink {
             if let Some((read, ago)) = is_heartbeat.then(|| link.lost_time(clock, &mut self.budget_clock)).flatten() {
                 link.say(&HubToRoot::Elapsed(read, ago), out);
             }
-            if is_heartbeat {
+            if let RootToHub::Heartbeat(heartbeat) = &message {
+                self.version = heartbeat.version.unwrap_or(self.version);
                 self.note_usage(clock);
             }
             messages.push(message);
@@ -409,6 +416,9 @@ impl Uplink {
         // What the hub said on its first link to them may have been overtaken by its next hello.
         let before = Some((self.handed_on.0, clock - self.handed_on.1)).filter(|it| it.0.after(it.1).percent() > 0);
         let elapsed = link.lost_time(clock, &mut self.budget_clock);
+        if sync.known_to.is_some_and(|known| self.version > known) {
+            link.say(&HubToRoot::KnowsOfLater, out);
+        }
         if self.history != sync.history {
             link.say(&HubToRoot::HasHistory(self.history), out);
         }

@@ -108,6 +108,7 @@ pub struct ToHub {
     today: i64,
     usage: [u8; 30],
     leaders: u64,
+    version: u64,
     config: Arc<DepotConfig>,
     common: Common,
     sync: LastSync,
@@ -156,6 +157,7 @@ impl RootToHub {
                 leaders,
                 budget_clock,
                 repaid,
+                version,
             }) => {
                 model.clock.code(coder, Field::Clock, 0, clock.millis_mut());
                 coder.int(Field::Clock, &[1], i128::from(clock.as_millis()) + model.wall_offset, wall);
@@ -176,6 +178,11 @@ impl RootToHub {
                     let (read, clock) = (budget_clock.get_or_insert_default(), i128::from(clock.as_millis()));
                     coder.int(Field::Clock, &[3], clock + model.budget_offset, read.millis_mut());
                     model.budget_offset = i128::from(read.as_millis()) - clock;
+                }
+                if coder.is(Field::Flag, &[6], version.is_some()) {
+                    let version = version.get_or_insert_default();
+                    coder.int(Field::Serial, &[4], model.version.into(), version);
+                    model.version = *version;
                 }
                 (model.granted, model.leaders) = (*granted, *leaders);
                 (model.wall_offset, model.generation) =

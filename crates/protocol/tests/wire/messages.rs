@@ -359,6 +359,7 @@ pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
                     leaders,
                     budget_clock: has_leader.then(|| Mono::from_millis(wall / 3)),
                     repaid: granted / 3,
+                    version: has_spare.then_some(leaders ^ granted),
                 })
             },
         );

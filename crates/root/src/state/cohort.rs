@@ -217,6 +217,7 @@ impl State {
             tuning: self.tuning,
             restore_id: self.restore_id,
             history: self.history_head(),
+            known_to: self.known_to(hub),
             horizon: self.horizon,
             members: named.iter().map(membership).collect(),
             intervals: cohort.intervals.clone(),

@@ -27,10 +27,13 @@ impl State {
         clock: LeaderClock,
         event: LinkEvent,
     ) -> Option<LinkEvent> {
-        use HubToRoot::{Elapsed, HasHistory, History, Resumed, WallClock};
+        use HubToRoot::{Elapsed, HasHistory, History, KnowsOfLater, Resumed, WallClock};
         let is_of_the_link = matches!(
             event,
-            LinkEvent::Heard { message: Resumed { .. } | HasHistory(_) | History(_) | Elapsed(..) | WallClock(_), .. }
+            LinkEvent::Heard {
+                message: Resumed { .. } | HasHistory(_) | History(_) | KnowsOfLater | Elapsed(..) | WallClock(_),
+                ..
+            }
         );
         if is_of_the_link || !self.may_know_better(hub) {
             return Some(event);

@@ -280,6 +280,7 @@ impl State {
                 self.hubs[hub as usize].witness.hears = depots;
             }
             HubToRoot::BothRunning(pairs) => self.hear_both_running(pairs),
+            HubToRoot::KnowsOfLater => return self.hear_of_later_version(hub),
             HubToRoot::HasHistory(head) => self.hear_head(hub, head),
             HubToRoot::History(blocks) => return self.hear_history(hub, blocks),
             HubToRoot::Held(depots) => self.hear_held(hub, depots),

@@ -264,7 +264,8 @@ impl State {
                 self.vault.count_command();
             }
         }
-        (self.applied.version, self.applied.vault) = (self.version, (self.vault_position(), self.vault()));
+        self.applied.version = self.version;
+        self.applied.vault = (self.vault_position(), self.vault(), self.title_to_the_vault());
         self.publish();
         std::mem::take(&mut self.applied)
     }

@@ -157,7 +157,9 @@ impl State {
         let is_accepted = self.restore.wait == Wait::MostHubs { accepts_an_epoch: true };
         (0..self.hubs.len() as HubId).for_each(|hub| self.disconnect(hub));
         self.vault.note_epoch();
+        let witnesses = self.restore.witnesses.take();
         self.part_from_the_past(restore_id);
+        self.restore.witnesses = witnesses;
         more(self);
         self.declare_epoch(time, why);
         if is_accepted {
@@ -221,6 +223,10 @@ impl State {
         !self.catalog.hubs[hub as usize].retired && !self.restore.given_up.contains(&hub) && !self.is_hub_shut_out(hub)
     }
 
+    pub(super) fn has_hubs_to_hear(&self) -> bool {
+        (0..self.hubs.len() as HubId).any(|hub| self.counts_as_a_hub(hub))
+    }
+
     fn have_most_hubs_shown(&self) -> bool {
         let hubs = || (0..self.hubs.len() as HubId).filter(|&hub| self.counts_as_a_hub(hub));
         let is_judging = hubs().any(|hub| self.restore.heads.get(&hub).is_some_and(|it| it.1));
@@ -266,6 +272,9 @@ impl State {
         if self.is_as_release_0_5 {
             return self.gather();
         }
+        if self.awaits_the_vault() {
+            return;
+        }
         for (hub, (head, has_answered)) in self.restore.heads.clone() {
             if self.hubs[hub as usize].active_link().is_none() {
                 self.restore.heads.remove(&hub);
@@ -276,7 +285,7 @@ impl State {
             }
         }
         if (self.vault.is_loaded() || self.is_resuming() || self.awaits_witnesses()) && self.have_most_hubs_shown() {
-            self.restore.witnesses = None;
+            self.stop_awaiting_witnesses();
             self.vault.hear_hubs();
             if self.is_resuming() && !self.vault.is_loaded() {
                 self.end_wait();
@@ -370,10 +379,10 @@ impl State {
         self.review_restore();
     }
 
-    /// Some node has a block that these roots lack. Returns whether that begins an epoch, which it does unless one explains it.
+    /// Some node knows of more than these roots. Returns whether that is news, which it is unless an epoch explains it.
     pub(super) fn takes_proof(&mut self, tag: u64, why: &str) -> bool {
         let is_explained = matches!(self.restore.origin, Origin::Epoch { .. }) && !self.restore.was_loaded;
-        if !is_explained {
+        if !is_explained && !self.turns_to_the_vault() {
             self.turn_into_epoch(tag ^ self.version, self.ticked_at.unwrap_or(0), why, |_| {});
         }
         !is_explained
@@ -393,6 +402,7 @@ impl State {
     }
 
     fn note_shown(&mut self, hub: HubId, kept: Option<usize>) {
+        self.note_vouched(hub);
         self.restore.shown.insert(hub);
         self.restore.heads.remove(&hub);
         self.restore.reading.take_if(|it| it.hub == hub);
@@ -436,6 +446,10 @@ impl State {
         self.restore.witnesses = Some(BTreeSet::new());
     }
 
+    pub(super) fn stop_awaiting_witnesses(&mut self) {
+        self.restore.witnesses = None;
+    }
+
     /// Whether no token is to be taken yet. That ends when over half the roots, or of the hubs, have shown what they know to be revoked.
     pub fn awaits_witnesses(&self) -> bool {
         self.restore.witnesses.is_some()
@@ -445,8 +459,10 @@ impl State {
         if self.is_as_release_0_5 {
             return self.gather_witness(root, file, roots);
         }
+        let counts = file == Testimony::Own || file == Testimony::Borrowed && roots == 1;
+        let counts = counts && !self.is_from_a_doubted_disk();
         self.restore.witnesses.take_if(|shown| {
-            shown.extend((file == Testimony::Own).then_some(root));
+            shown.extend(counts.then_some(root));
             2 * shown.len() > roots
         });
     }

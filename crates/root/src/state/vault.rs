@@ -1,13 +1,17 @@
 //! What every root knows of [the vault](crate::vault): how far the log has got, and whether the vault has it all.
 
+mod vouching;
+
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::Token;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::{Act, Revocations};
+use tiertrack_protocol::{Token, TokenHash};
 use tiertrack_query::Time;
 
+use self::vouching::Vouching;
 use super::State;
 use super::founding::in_parts;
 use crate::vault::{Position, deflate, inflate};
@@ -20,7 +24,8 @@ pub enum Standing {
     None,
     /// The state is a backup's, and no leader has looked for a later one.
     Unread,
-    /// The state is the vault's, and nothing has counted since. Nothing does until the vault is whole again, or has failed.
+    /// The state is the vault's, or is thought to be, and nothing has counted since.
+    /// Nothing does until the vault is whole again, or has failed.
     Loaded {
         has_heard_hubs: bool,
     },
@@ -41,6 +46,20 @@ pub enum VaultStep {
     Whole,
     /// A part of a state that takes the place of this one. It is not shipped.
     Part { number: usize, is_last: bool, bytes: Arc<[u8]> },
+    /// The roots' disks may be old copies, and the vault has not shown that they are not. It is not shipped.
+    Doubt(Time),
+    /// The vault has been read since and has no later state, or an operator vouches for the disks. It is not shipped.
+    EndOfDoubt,
+}
+
+/// Whether the roots may write to a vault that others have written to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Title {
+    #[default]
+    None,
+    /// They were restored, and no hub has linked. It may be a rehearsal, beside roots that still use the vault.
+    Unproven,
+    Heir,
 }
 
 impl VaultStep {
@@ -62,6 +81,7 @@ pub(super) struct VaultRecord {
     is_heir: bool,
     /// Some roots of this network have had a vault, or may have.
     was_used: bool,
+    vouching: Vouching,
 }
 
 impl VaultRecord {
@@ -76,7 +96,8 @@ impl VaultRecord {
         // What it has applied since a load is no reason to prefer it to the vault.
         let position = if self.is_loaded() { Position { group: 1, ..Position::default() } } else { self.position };
         let (standing, writer) = (Standing::Unread, self.writer);
-        *self = VaultRecord { standing, position, writer, is_heir: true, was_used: self.was_used, failure: None };
+        let (was_used, blank) = (self.was_used, VaultRecord::default());
+        *self = VaultRecord { standing, position, writer, is_heir: true, was_used, ..blank };
     }
 
     pub fn note_use(&mut self) {
@@ -90,6 +111,7 @@ impl VaultRecord {
     /// What counts from now on does not follow from what the vault has.
     pub fn note_epoch(&mut self) {
         self.standing = if self.is_loaded() { Standing::Behind } else { self.standing };
+        self.vouching.note_epoch();
     }
 
     pub fn hear_hubs(&mut self) {
@@ -118,14 +140,21 @@ impl State {
         self.vault.writer
     }
 
-    pub(crate) fn is_heir_to_the_vault(&self) -> bool {
-        self.vault.is_heir
+    pub(crate) fn title_to_the_vault(&self) -> Title {
+        match self.vault.is_heir {
+            false => Title::None,
+            true if self.restore.shown.is_empty() => Title::Unproven,
+            true => Title::Heir,
+        }
     }
 
     /// While the vault is whole this changes nothing but the reign, so whoever replays the log needs no more than that.
     pub(super) fn begin_reign(&mut self, group: Option<u64>) {
         self.founding_parts.clear();
         let VaultRecord { standing, writer, .. } = self.vault;
+        if standing == Standing::None && self.ticks == 0 {
+            self.vault.vouching.note_founding();
+        }
         let is_new = standing == Standing::Unread || writer.0 == 0;
         self.vault.writer = (group.filter(|_| is_new).map_or(writer.0, |it| it.max(writer.0 + 1)), writer.1 + 1);
         match (standing, group) {
@@ -156,6 +185,8 @@ impl State {
                 self.leave_the_vault(Standing::Behind);
             }
             VaultStep::Failed(why) => self.vault.failure = Some(why),
+            VaultStep::Doubt(time) => self.doubt_the_disk(time),
+            VaultStep::EndOfDoubt => self.stop_doubting_the_disk(),
             VaultStep::Whole => {
                 (self.vault.standing, self.vault.failure, self.vault.is_heir) = (Standing::Whole, None, false);
                 self.review_restore();
@@ -166,6 +197,7 @@ impl State {
     fn leave_the_vault(&mut self, standing: Standing) {
         self.vault.standing = standing;
         self.record(self.entry(String::new(), self.ticked_at.unwrap_or(0), Act::Unshipped));
+        self.give_up_awaiting_the_vault();
         self.review_restore();
     }
 
@@ -183,13 +215,17 @@ impl State {
         }
     }
 
-    /// Call once the vault has been replayed.
-    pub(crate) fn go_on_from_the_vault(&mut self, group: u64, time: Time, accepts_an_epoch: bool) {
-        let (standing, position) = (Standing::Loaded { has_heard_hubs: false }, self.vault.position);
-        self.vault =
-            VaultRecord { standing, failure: None, position, writer: (group, 0), is_heir: true, was_used: true };
-        self.await_most_hubs(accepts_an_epoch);
-        self.pass_unknown_versions(time);
+    /// Call once the vault has been replayed. The operator vouches that the tokens which were `brought` have not been revoked.
+    pub(crate) fn go_on_from_the_vault(
+        &mut self,
+        group: u64,
+        time: Time,
+        brought: BTreeSet<TokenHash>,
+        accepts_an_epoch: bool,
+    ) {
+        let (standing, last) = (Standing::Loaded { has_heard_hubs: false }, std::mem::take(&mut self.vault));
+        self.vault = VaultRecord { standing, failure: None, writer: (group, 0), is_heir: true, was_used: true, ..last };
+        self.doubt_the_vault(brought, accepts_an_epoch, time);
         self.access.record(AuditEntry { time, who: "the roots".into(), what: "loaded the vault".into() });
     }
 

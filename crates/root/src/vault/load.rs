@@ -30,16 +30,44 @@ pub struct Heir {
     tokens: Vec<(String, Token)>,
     revocations: Revocations,
     accepts_an_epoch: bool,
+    is_resuming: bool,
+    /// Whether the operator vouches for all its tokens.
+    trusts_its_tokens: bool,
+    disk: Disk,
     /// The root's own file of the catalog's history.
     file: History,
 }
 
+/// What is known of the disk that a state is from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Disk {
+    Proven,
+    /// It may be an old copy.
+    Unproven,
+    /// The roots have been waiting for word on that, so their log has moved on.
+    Doubted {
+        is_old: bool,
+    },
+}
+
+/// Commands, as the entries that they are to be proposed in.
+pub type Entries = Vec<Vec<Command>>;
+
+fn alone(step: VaultStep) -> Entries {
+    vec![vec![Command::Vault(step)]]
+}
+
 impl Heir {
     pub fn of(state: &State) -> Heir {
+        let doubted = state.doubted_place();
+        let (position, writer) = doubted.unwrap_or((state.vault_position(), state.vault_writer()));
         Heir {
-            standing: state.is_founded().then(|| state.vault()),
-            position: state.vault_position(),
-            writer: state.vault_writer(),
+            standing: state.is_founded().then(|| doubted.map_or(state.vault(), |_| Standing::Whole)),
+            position,
+            writer,
+            trusts_its_tokens: !state.is_founded() || state.vault() == Standing::Unread && !state.awaits_witnesses(),
+            disk: doubted.map_or(Disk::Proven, |_| Disk::Doubted { is_old: state.awaits_the_vault() }),
+            is_resuming: state.is_resuming(),
             ran_at: state.recorded_time(),
             network: state.history().head().first,
             tokens: state.tokens().map(|(name, it)| (name.to_owned(), it.token.clone())).collect(),
@@ -51,6 +79,11 @@ impl Heir {
 
     pub fn with_file(self, file: History) -> Heir {
         Heir { file, ..self }
+    }
+
+    /// For a root that cannot show its disk to be no old copy, and has heard no leader since it started.
+    pub fn on_an_unproven_disk(self) -> Heir {
+        if self.is_resuming || self.needs_the_vault() { self } else { Heir { disk: Disk::Unproven, ..self } }
     }
 
     /// With the token that it would have been founded with.
@@ -65,15 +98,30 @@ impl Heir {
     }
 
     /// Whether the vault may have a later state than its own, by a listing.
-    fn may_be_behind(&self, names: &[Name]) -> bool {
-        let contents = Contents::new(names);
+    fn may_be_behind(&self, contents: &Contents) -> bool {
         // A leader that failed leaves up to a window of commands that were never applied.
-        let of_last_leader = contents.log_after(self.position).filter(|it| it.end().writer() == self.position.writer());
-        let is_overtaken = contents.end().writer() > self.writer || of_last_leader.count() > WINDOW;
+        let unapplied = if matches!(self.disk, Disk::Doubted { .. }) { 0 } else { WINDOW };
+        let of_last_leader = contents.log_after(self.position).filter(|it| it.end().writer() == self.writer);
+        let has_later_state = contents.states().next() > Some(self.position);
         match self.standing {
-            Some(Standing::Whole) => is_overtaken,
-            _ => self.needs_the_vault() && !names.is_empty(),
+            Some(Standing::Whole) => {
+                contents.end().writer() > self.writer || of_last_leader.count() > unapplied || has_later_state
+            }
+            _ => self.needs_the_vault() && contents.end() > Position::default(),
         }
+    }
+
+    /// Whether the vault has all that these roots have, so that it would have any more that they once had.
+    fn is_within(&self, contents: &Contents) -> bool {
+        self.standing == Some(Standing::Whole)
+            && contents.end().group == self.writer.0
+            && contents.end() >= self.position
+    }
+
+    /// Whether a listing tells roots that doubt their disks what to go on from.
+    pub fn is_settled_by(&self, names: &[Name]) -> bool {
+        let contents = &Contents::new(names);
+        self.disk == Disk::Doubted { is_old: true } || self.is_within(contents) || self.may_be_behind(contents)
     }
 
     /// A number for a group that begins now.
@@ -81,19 +129,62 @@ impl Heir {
         (Contents::new(names).end().group + 1).max(time.max(0) as u64)
     }
 
-    /// The commands that give the roots the vault's state, to be proposed in order. There are none if their own is as good.
-    /// `names` are all that the vault lists, and `restore_id` is random.
+    /// What the roots must do before they go on. Ask again once that has been applied, until there is nothing. `listed` is all that
+    /// the vault has, or why that is not known. `restore_id` is random.
     pub fn inherit(
+        &self,
+        listed: Result<&[Name], &str>,
+        shelf: &mut impl Shelf,
+        time: Time,
+        restore_id: u64,
+    ) -> Result<Entries, Unusable> {
+        let names = match listed {
+            Err(why) if self.needs_the_vault() => return Err(Unusable::Store(why.to_owned())),
+            listed => listed.unwrap_or_default(),
+        };
+        let contents = &Contents::new(names);
+        if self.may_be_behind(contents)
+            && let Some(state) = self.load(names, shelf, time, restore_id)?
+        {
+            return Ok(Vec::from_iter(VaultStep::parts_of(&state).into_iter().map(|part| vec![part])));
+        }
+        Ok(match self.disk {
+            Disk::Unproven if self.is_within(contents) => self.tail(contents, shelf)?,
+            Disk::Unproven if self.standing != Some(Standing::None) => alone(VaultStep::Doubt(time)),
+            Disk::Doubted { .. } if listed.is_ok() && self.is_settled_by(names) => alone(VaultStep::EndOfDoubt),
+            _ => Vec::new(),
+        })
+    }
+
+    /// The last leader's commands that the disk lacks. They may never have been applied, or the disk may be from just before them.
+    fn tail(&self, contents: &Contents, shelf: &mut impl Shelf) -> Result<Entries, Unusable> {
+        let chain = contents.chain(self.position).into_iter();
+        let names = Vec::from_iter(chain.take_while(|it| it.end().writer() == self.writer));
+        let log = names.iter().zip(shelf.read(&names).map_err(Unusable::Store)?);
+        log.map(|(&name, bytes)| Ok(read_log(name, &bytes)?.1)).collect()
+    }
+
+    /// Whether the vault's state is of a founding that should not have been, and an operator has brought the network's own history.
+    fn is_mistaken(&self, state: &State) -> bool {
+        let first = state.history().head().first;
+        let begun_at = |history: &History| history.entries().next().flatten().map(|it| it.time);
+        let has_earlier_file = || {
+            self.file.head().first != first
+                && begun_at(&self.file).is_some_and(|at| Some(at) < begun_at(state.history()))
+        };
+        let is_in_question = state.awaits_a_first_hub() || state.awaits_an_operator() || state.bars_changes();
+        is_in_question && (self.standing.is_some() && self.network != first || has_earlier_file())
+    }
+
+    /// The vault's state, ready to go on from, unless the roots' own is as good.
+    fn load(
         &self,
         names: &[Name],
         shelf: &mut impl Shelf,
         time: Time,
         restore_id: u64,
-    ) -> Result<Vec<Command>, Unusable> {
-        if !self.may_be_behind(names) {
-            return Ok(Vec::new());
-        }
-        let Some((mut state, is_whole)) = replay(names, shelf, &self.file)? else { return Ok(Vec::new()) };
+    ) -> Result<Option<State>, Unusable> {
+        let Some((mut state, is_whole)) = replay(names, shelf, &self.file)? else { return Ok(None) };
         let is_anothers = !self.needs_the_vault() && state.history().head().first != self.network;
         // A backup of roots that had no vault has no place in its log. It may be from after they went back to an earlier release.
         let is_older = match self.position.group {
@@ -104,10 +195,12 @@ impl Heir {
         let lacks_some = file.first == own.first && !state.history().has(file);
         // The roots had been shown a longer history, and an operator has chosen that.
         let is_given_up = lacks_some && !self.file.has(own) && state.bars_changes() && self.needs_the_vault();
-        if is_anothers || is_older || is_given_up {
-            return Ok(Vec::new());
+        if is_anothers || is_older || is_given_up || self.is_mistaken(&state) {
+            return Ok(None);
         }
-        state.go_on_from_the_vault(Heir::group_after(names, time), time, self.accepts_an_epoch);
+        let hashes = self.tokens.iter().map(|it| it.1.hash);
+        let brought = hashes.filter(|hash| self.trusts_its_tokens || state.authorize(hash).is_none()).collect();
+        state.go_on_from_the_vault(Heir::group_after(names, time), time, brought, self.accepts_an_epoch);
         let roll_forward = |state: &mut State| {
             state.roll_forward(&self.file);
             state.carry_over(&self.tokens, &self.revocations, time);
@@ -118,7 +211,7 @@ impl Heir {
                 state.turn_into_epoch(restore_id, time, "the vault was behind when the roots were lost", roll_forward)
             }
         }
-        Ok(VaultStep::parts_of(&state))
+        Ok(Some(state))
     }
 }
 

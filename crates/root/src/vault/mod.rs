@@ -14,7 +14,7 @@
 //! | `shipper` | When a command may be proposed, when there is a gap, and how it is mended |
 //! | `load` | What roots that have lost their state, or gone back in time, go on from |
 //!
-//! What every root must agree on is in `state/vault.rs`.
+//! What every root must agree on is in `state/vault.rs`, and who vouches that a state is the newest in `state/vault/vouching.rs`.
 
 mod load;
 mod names;
@@ -23,9 +23,10 @@ mod shipper;
 #[cfg(test)]
 mod tests;
 
-pub use self::load::{Heir, Shelf, replay};
+pub use self::load::{Entries, Heir, Shelf, replay};
 pub use self::names::{FOLDERS, Name, Position};
 pub use self::object::{Object, Unusable};
 pub(crate) use self::object::{deflate, inflate};
 pub use self::shipper::{Reply, Request, Shipper, Ticket};
+pub(crate) use crate::state::vault::Title;
 pub use crate::state::vault::{Standing, VaultStep};

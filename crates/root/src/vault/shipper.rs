@@ -16,7 +16,7 @@ use tiertrack_protocol::time::{Duration, Mono};
 
 use super::names::Contents;
 use super::object::Claim;
-use super::{Name, Object, Position, Standing, VaultStep};
+use super::{Name, Object, Position, Standing, Title, VaultStep};
 use crate::{Applied, Command, State};
 
 /// Commands in one entry of the log. Nothing can read the state while an entry is applied.
@@ -113,8 +113,7 @@ pub struct Shipper<T> {
     /// As of the last command that was applied.
     applied: Position,
     standing: Standing,
-    /// Whether it may take the vault over from earlier roots.
-    is_heir: bool,
+    title: Title,
     /// `NEVER` while a listing, or what follows from it, is under way.
     survey_at: Mono,
     is_trimming: bool,
@@ -145,7 +144,7 @@ impl<T> Shipper<T> {
             slow_in_a_row: 0,
             applied: state.vault_position(),
             standing: state.vault(),
-            is_heir: state.is_heir_to_the_vault(),
+            title: state.title_to_the_vault(),
             survey_at: now,
             is_trimming: false,
             retry: RETRY.0,
@@ -218,7 +217,7 @@ impl<T> Shipper<T> {
 
     /// Call with the result of each of its commands.
     pub fn applied(&mut self, applied: &Applied) {
-        (self.applied, self.standing) = applied.vault;
+        (self.applied, self.standing, self.title) = applied.vault;
         while self.unapplied.pop_front_if(|end| *end <= self.applied).is_some() {}
     }
 
@@ -254,8 +253,11 @@ impl<T> Shipper<T> {
 
     fn survey(&mut self, now: Mono, wanted: Position, contents: &Contents) {
         let state = contents.states().next();
-        let is_anothers = state.is_some_and(|it| it.group != self.writer.0) && !self.is_heir;
-        if is_anothers || contents.end().writer() > self.writer {
+        let is_anothers = state.is_some_and(|it| it.group != self.writer.0);
+        if is_anothers && self.title == Title::Unproven {
+            return self.fail(now, "these roots leave it to those that wrote it, until a hub has linked".into());
+        }
+        if is_anothers && self.title == Title::None || contents.end().writer() > self.writer {
             return self.fail(now, "other roots have written to it. Give these an empty one of their own".into());
         }
         if self.mode == Mode::Behind {

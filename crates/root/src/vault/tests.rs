@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use tiertrack_protocol::message::HubToRoot;
 use tiertrack_protocol::time::Mono;
 use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub};
 
 use super::*;
-use crate::{Change, Command, LeaderClock, State};
+use crate::{Change, Command, Forwarded, LeaderClock, LinkEvent, State, Testimony};
 
 #[derive(Clone, Default)]
 struct Store(BTreeMap<Name, Vec<u8>>);
@@ -42,13 +43,17 @@ struct Rig {
 }
 
 fn founded() -> State {
+    founded_at(1)
+}
+
+fn founded_at(time: i64) -> State {
     let fleet = Fleet {
         hubs: vec![FleetHub { name: "h".into(), address: None }],
         depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
         ..Fleet::default()
     };
     let (catalog, mut state) = (Catalog::found(&fleet, &Default::default()).unwrap().into(), State::default());
-    state.apply(Command::Found { catalog, tuning: Default::default(), admin: [0; 32], time: 1 });
+    state.apply(Command::Found { catalog, tuning: Default::default(), admin: [0; 32], time });
     state
 }
 
@@ -63,6 +68,7 @@ impl Rig {
     fn whole(delay: i64) -> Rig {
         let mut rig = Rig::new(founded(), Store::default(), delay);
         rig.run(3000);
+        rig.link_hub(false);
         assert_eq!(rig.state.vault(), Standing::Whole);
         rig
     }
@@ -118,6 +124,19 @@ impl Rig {
         assert!(has_all && is_whole || self.state.vault() != Standing::Whole);
         assert!(has_all || !is_whole || !loaded.history().has(self.state.history().head()), "a gap is hidden");
         assert!(loaded.vault_position() != self.state.vault_position() || loaded.version() == self.state.version());
+    }
+
+    fn link_hub(&mut self, knows_of_later: bool) {
+        let resumed = HubToRoot::Resumed { unspent: 0, before: None, elapsed: None };
+        let said = [HubToRoot::Hello { run: self.state.version(), seeking: None }].into_iter();
+        let said = said.chain(knows_of_later.then_some(HubToRoot::KnowsOfLater)).chain([resumed]);
+        for (number, message) in (1..).zip(said) {
+            let (steps, transit) = (Vec::new(), Default::default());
+            let event = LinkEvent::Heard { message, steps, cost: 0, transit, is_timely: true };
+            let event = Forwarded { number, hub: 0, conn: 0, on_credit: 0, overhead: 0, event };
+            self.shipper.push(Command::Link { root: self.state.version(), clock: Default::default(), event }, None);
+        }
+        self.run(100);
     }
 
     fn gaps(&self) -> usize {
@@ -221,10 +240,34 @@ fn a_vault_that_is_emptied_under_the_leader_is_found_out_and_filled_again() {
     rig.check();
 }
 
-fn inherit(mut state: State, store: &Store) -> State {
-    let commands = Heir::of(&state).inherit(&store.names(), &mut store.clone(), 9, 77).unwrap();
-    commands.into_iter().for_each(|command| drop(state.apply(command)));
+fn copy(state: &State) -> State {
+    State::restore(&state.snapshot()).unwrap()
+}
+
+fn restored(state: &State) -> State {
+    let mut state = copy(state);
+    state.branch(3);
     state
+}
+
+/// Does what a first leader does. There is no `store` if it is away.
+fn take_over(mut state: State, store: Option<&Store>, heir: impl Fn(&State) -> Heir) -> State {
+    let (names, mut shelf) = (store.map(Store::names), store.cloned().unwrap_or_default());
+    loop {
+        let entries = heir(&state).inherit(names.as_deref().ok_or("it is down"), &mut shelf, 9, 77).unwrap();
+        if entries.is_empty() {
+            return state;
+        }
+        entries.into_iter().flatten().for_each(|command| drop(state.apply(command)));
+    }
+}
+
+fn inherit(state: State, store: &Store) -> State {
+    take_over(state, Some(store), Heir::of)
+}
+
+fn reboot(state: &State, store: Option<&Store>) -> State {
+    take_over(copy(state), store, |state| Heir::of(state).on_an_unproven_disk())
 }
 
 #[test]
@@ -233,8 +276,7 @@ fn loaded_roots_write_nothing_until_they_have_heard_the_hubs_and_then_take_the_v
     let mut heir = Rig::new(inherit(State::default(), &lost.store), lost.store.clone(), 5);
     heir.run(30_000);
     assert!(heir.state.is_resuming() && heir.store.0 == lost.store.0 && heir.state.version() > lost.state.version());
-    let change = Change::GiveUpOnHubs(vec!["h".into()]);
-    heir.shipper.push(Command::Admin { who: "ann".into(), time: 9, change }, None);
+    heir.link_hub(false);
     heir.run(1000);
     assert!(!heir.state.is_resuming() && heir.state.vault() == Standing::Whole && heir.gaps() == 0);
     heir.check();
@@ -248,12 +290,6 @@ fn loaded_roots_write_nothing_until_they_have_heard_the_hubs_and_then_take_the_v
 #[test]
 fn roots_go_on_from_the_later_of_their_own_state_and_the_vaults() {
     let mut rig = Rig::whole(5);
-    let copy = |state: &State| State::restore(&state.snapshot()).unwrap();
-    let restored = |state: &State| {
-        let mut state = copy(state);
-        state.branch(3);
-        state
-    };
     let old = copy(&rig.state);
     rig.run(5000);
     assert!(inherit(copy(&old), &rig.store).is_resuming(), "every disk has gone back");
@@ -272,4 +308,113 @@ fn roots_that_have_their_own_state_leave_another_networks_vault_alone() {
     let mut rig = Rig::new(own, other.store.clone(), 5);
     rig.run(30_000);
     assert!(rig.store.0 == other.store.0 && rig.state.vault_failure().is_some());
+}
+
+#[test]
+fn a_rehearsal_that_gives_up_every_hub_writes_nothing() {
+    let real = Rig::whole(5);
+    let mut rehearsal = Rig::new(inherit(State::default(), &real.store), real.store.clone(), 5);
+    let change = Change::GiveUpOnHubs(vec!["h".into()]);
+    rehearsal.shipper.push(Command::Admin { who: "ann".into(), time: 9, change }, None);
+    rehearsal.run(60_000);
+    assert!(!rehearsal.state.withholds_answers() && rehearsal.store.0 == real.store.0);
+    assert!(rehearsal.state.vault_failure().unwrap().contains("until a hub has linked"));
+    rehearsal.link_hub(false);
+    rehearsal.run(20_000);
+    assert_eq!(rehearsal.state.vault(), Standing::Whole);
+}
+
+#[test]
+fn a_hub_is_believed_to_know_of_a_later_state_only_at_its_first_link() {
+    let lost = Rig::whole(5);
+    for is_first in [true, false] {
+        let mut heir = Rig::new(inherit(State::default(), &lost.store), lost.store.clone(), 5);
+        heir.link_hub(is_first);
+        heir.link_hub(!is_first);
+        assert_eq!(heir.state.awaits_an_operator(), is_first);
+    }
+}
+
+#[test]
+fn a_disk_from_any_time_before_the_loss_goes_on_from_no_less_than_was_applied() {
+    for age in [0, 100, 1000, 5000, 30_000] {
+        let mut rig = Rig::whole(5);
+        let image = copy(&rig.state);
+        rig.run(age);
+        let state = reboot(&image, Some(&rig.store));
+        assert!(state.vault_position() >= rig.state.vault_position(), "{age}");
+        assert_eq!(state.is_resuming(), age > 1000, "a power cut awaits no hub: {age}");
+    }
+}
+
+#[test]
+fn a_disk_that_no_vault_vouches_for_goes_on_once_the_hubs_or_the_vault_do() {
+    let (rig, unmounted) = (Rig::whole(5), Store::default());
+    for store in [None, Some(&unmounted)] {
+        let mut heir = Rig::new(reboot(&rig.state, store), rig.store.clone(), 5);
+        heir.delay = None;
+        heir.run(10_000);
+        assert!(heir.state.withholds_answers() && heir.state.may_have_missed_revocation_of(&[0; 32], 1));
+        let by_the_vault = inherit(copy(&heir.state), &rig.store);
+        heir.link_hub(false);
+        for state in [by_the_vault, heir.state] {
+            assert!(!state.withholds_answers() && !state.may_have_missed_revocation_of(&[0; 32], 1));
+            assert!(!rig.state.history().has(state.history().head()), "a gap is hidden");
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_a_hub_shows_to_be_old_awaits_the_vault_and_is_an_epoch_if_that_is_empty() {
+    let mut rig = Rig::whole(5);
+    let mut heir = Rig::new(reboot(&rig.state, None), Store::default(), 5);
+    rig.run(1000);
+    heir.link_hub(true);
+    heir.run(10_000);
+    assert!(heir.state.awaits_the_vault() && heir.state.counts_nothing() && heir.store.0.is_empty());
+    let [loaded, epoch] = [&rig.store, &heir.store].map(|store| inherit(copy(&heir.state), store));
+    assert!(
+        loaded.is_resuming() && !loaded.awaits_the_vault() && loaded.vault_position() >= rig.state.vault_position()
+    );
+    assert!(epoch.awaits_an_operator() && !epoch.counts_nothing());
+}
+
+#[test]
+fn loaded_roots_take_only_the_operators_token_until_a_file_or_the_hubs_show_what_is_revoked() {
+    let lost = Rig::whole(5);
+    let state = take_over(State::default(), Some(&lost.store), |state| Heir::of(state).with_founder([1; 32], 9));
+    let is_doubted = |state: &State| [0, 1].map(|token| state.may_have_missed_revocation_of(&[token; 32], 1));
+    let shown = |file| {
+        let mut state = copy(&state);
+        state.apply(Command::HistoryShown { root: "r".into(), file, roots: 1 });
+        is_doubted(&state)[0]
+    };
+    assert_eq!([Testimony::Nothing, Testimony::Borrowed, Testimony::Own].map(shown), [true, false, false]);
+    let mut heir = Rig::new(state, lost.store, 5);
+    heir.link_hub(true);
+    assert_eq!(is_doubted(&heir.state), [true, false], "an epoch has begun, but no hub's revocations have been read");
+    heir.link_hub(false);
+    assert_eq!(is_doubted(&heir.state), [false, false]);
+}
+
+#[test]
+fn a_founding_gives_no_answer_until_a_hub_has_linked() {
+    let mut rig = Rig::new(founded(), Store::default(), 5);
+    rig.run(10_000);
+    assert!(rig.state.withholds_answers() && !rig.state.bars_changes());
+    rig.link_hub(false);
+    assert!(!rig.state.withholds_answers());
+}
+
+#[test]
+fn the_first_foundings_history_or_vault_is_chosen_over_a_mistaken_ones() {
+    let real = Rig::whole(5);
+    let mut mistaken = Rig::new(founded_at(2), Store::default(), 5);
+    mistaken.run(3000);
+    let found = |file: &Rig, vault: &Rig| {
+        take_over(State::default(), Some(&vault.store), |state| Heir::of(state).with_file(file.state.history().clone()))
+    };
+    assert!(!found(&real, &mistaken).is_founded(), "the file is ignored");
+    assert_eq!(found(&mistaken, &real).founded_at(), Some(1));
+    assert_eq!(inherit(restored(&real.state), &mistaken.store).founded_at(), Some(1));
 }

@@ -228,11 +228,11 @@ impl ControlRoom {
     pub fn load_the_vault(&mut self, at: Instant) -> Result<bool> {
         let vault = self.vault.as_mut().context("there is no vault")?;
         let ((heir, _), names) = (vault.restored.take().context("no disk was lost")?, vault.objects.names());
-        let parts = heir.inherit(&names, &mut vault.objects, EPOCH + at, vault.rng.u64(1..));
+        let parts = heir.inherit(Ok(&names), &mut vault.objects, EPOCH + at, vault.rng.u64(1..));
         let parts = parts.map_err(|why| anyhow!("a vault is unusable: {why}"))?;
         let has_state = !parts.is_empty();
         vault.loads += u64::from(has_state);
-        parts.into_iter().for_each(|part| drop(self.state.apply(part)));
+        parts.into_iter().flatten().for_each(|part| drop(self.state.apply(part)));
         (self.snapshot, self.journal, self.reader) = (self.state.snapshot(), Vec::new(), Reader::default());
         Ok(has_state)
     }

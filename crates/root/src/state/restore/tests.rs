@@ -51,7 +51,7 @@ fn restored(mut state: State, file: &History) -> State {
 }
 
 fn loaded(mut state: State) -> State {
-    state.go_on_from_the_vault(5, 5000, false);
+    state.go_on_from_the_vault(5, 5000, BTreeSet::new(), false);
     state
 }
 

@@ -16,7 +16,7 @@ use tiertrack_protocol::Tuning;
 use super::folder::{file_name, unless_missing};
 use super::plan::members;
 use super::{Folder, Network, Node, Plan, Site};
-use crate::daemon::root::vault::keep_apart;
+use crate::daemon::root::vault::{keep_apart, make_folder};
 use crate::files::{self, Readers};
 use crate::pki::Role;
 
@@ -99,8 +99,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     keep_apart(args.vault.as_ref(), args.archive.as_ref())?;
     let out = Folder::new(&args.out)?;
     let lines = read_hosts(&args.hosts)?;
-    let plan = place(&args, &lines, out.plan()?.map_or(Vec::new(), |plan| plan.sites))?;
+    let (earlier, earlier_vault) = out.plan()?.map(|plan| (plan.sites, plan.vault)).unwrap_or_default();
+    let plan = place(&args, &lines, earlier)?;
     out.provision(&plan, &args.fleet)?;
+    if let Some((vault, folder)) = args.vault.as_ref().and_then(|it| Some((it, it.folder()?)))
+        && plan.vault != earlier_vault
+    {
+        // This machine need not have the roots' share.
+        folder.parent().filter(|it| it.is_dir()).inspect(|_| make_folder(vault));
+        eprintln!("before the roots start, see that each has the folder {} and can write there", folder.display());
+    }
 
     let (config, state) = (Folder::new(&args.config_dir)?, Folder::new(&args.state_dir)?);
     let nodes = plan.nodes(&args.program, &config, &state);

@@ -17,7 +17,7 @@ use super::ports::Ports;
 use super::supervisor::Supervisor;
 use super::{Folder, Network, Plan, Site};
 use crate::daemon::root::kept_time;
-use crate::daemon::root::vault::keep_apart;
+use crate::daemon::root::vault::{keep_apart, make_folder};
 use crate::node;
 use crate::pki::Role;
 use crate::workload::generate::Workload;
@@ -199,7 +199,7 @@ impl Launch {
 
 /// Places every node on loopback. Those of an earlier run stay where they were.
 fn plan_here(args: &Args, fleet: &Path, earlier: Option<Plan>, ports: &mut Ports) -> anyhow::Result<Plan> {
-    let earlier = earlier.map_or(Vec::new(), |plan| plan.sites);
+    let (earlier, earlier_vault) = earlier.map(|plan| (plan.sites, plan.vault)).unwrap_or_default();
     let fleet = read_fleet(fleet, &earlier)?;
     let roots_before = earlier.iter().filter(|site| site.role == Role::Root).count();
     let roots = args.roots.map_or(roots_before.max(1), usize::from);
@@ -226,6 +226,7 @@ fn plan_here(args: &Args, fleet: &Path, earlier: Option<Plan>, ports: &mut Ports
     let archive = store(args, &args.archive, args.no_archive, "archive")?;
     let vault = store(args, &args.vault, args.no_vault, "vault")?;
     keep_apart(vault.as_ref(), archive.as_ref())?;
+    vault.iter().filter(|it| Some(it.to_string()) != earlier_vault).for_each(make_folder);
     Ok(Plan {
         sites,
         tune: args.tune.clone(),

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tiertrack_protocol::TokenHash;
 use tiertrack_protocol::history::{Head, History, Revocations, head_of};
 use tiertrack_root::{Change, Command, State, Testimony};
 use tokio::sync::{Mutex, watch};
@@ -35,19 +36,16 @@ struct Kept {
     head: Head,
     /// What the file had at this start, until that has been shown.
     found: Option<History>,
+    /// Whether it was this root's own record of this network.
+    was_own: bool,
 }
 
 impl KeptHistory {
     pub fn open(tls: &Path, roots: usize) -> KeptHistory {
         let (file, found) = HistoryFile::open(tls);
-        let kept = Kept { file, head: head_of(found.whole()), found: Some(found) };
+        let kept = Kept { file, head: head_of(found.whole()), found: Some(found), was_own: false };
         let is_shown = watch::Sender::new(kept.head.blocks == 0);
         KeptHistory { tls: tls.to_owned(), roots, is_shown, file: Mutex::new(kept).into() }
-    }
-
-    /// Whether this root has ever been part of a network.
-    pub fn exists(&self) -> bool {
-        HistoryFile::path_in(&self.tls).exists()
     }
 
     pub async fn read(&self) -> History {
@@ -72,26 +70,35 @@ impl Root {
         }
     }
 
-    /// Fails while a token may have been revoked without the restored root having heard.
-    pub(super) async fn know_revocations(&self) -> Result<(), ApiError> {
-        match self.history.roots > 1 && self.glance(State::awaits_witnesses).await {
-            false => Ok(()),
-            true => Err(ApiError::unavailable(
-                "the restored root may have missed a revocation, so it takes no token until it has heard over half the roots, or of \
-                 the hubs. If they are gone, restore again with --trust-backup",
-            )),
-        }
+    /// Fails while this token may have been revoked without the roots having heard.
+    pub(super) async fn know_revocations(&self, token: TokenHash) -> Result<(), ApiError> {
+        let roots = self.history.roots;
+        let why = move |state: &State| {
+            state.may_have_missed_revocation_of(&token, roots).then(|| match state.doubts_its_disk() {
+                true => super::api::why_disks_are_doubted(state),
+                false => {
+                    "the restored root may have missed a revocation, so it takes no token until it has heard over half the roots, or \
+                     of the hubs. If they are gone, restore again with --trust-backup"
+                }
+            })
+        };
+        self.glance(why).await.map_or(Ok(()), |why| Err(ApiError::unavailable(why)))
     }
 
     /// Brings the file up to date with this root's state, unless it cannot for now.
     pub(super) async fn save_history(&self) {
         let mut kept = self.history.file.clone().lock_owned().await;
         if let Some(found) = &kept.found {
-            if !self.glance(State::is_founded).await || self.show(found).await.is_err() {
+            if !self.glance(State::is_founded).await {
                 return;
             }
-            kept.found = None;
+            let Ok(testimony) = self.show(found).await else { return };
+            (kept.found, kept.was_own) = (None, testimony == Testimony::Own);
             self.history.is_shown.send_replace(true);
+        }
+        // At the next start, a copy of a state that is in doubt would pass for a witness to it.
+        if !kept.was_own && self.glance(State::awaits_witnesses).await {
+            return;
         }
         let head = kept.head;
         let news =
@@ -105,7 +112,7 @@ impl Root {
         .await;
     }
 
-    async fn show(&self, found: &History) -> Result<(), ApiError> {
+    async fn show(&self, found: &History) -> Result<Testimony, ApiError> {
         // A state that was only catching up lacks nothing after this.
         self.pass_barrier().await?;
         let head = head_of(found.whole());
@@ -132,6 +139,6 @@ impl Root {
         if is_wanted {
             self.commit(Command::HistoryShown { root: self.name.to_string(), file, roots: self.history.roots }).await?;
         }
-        Ok(())
+        Ok(file)
     }
 }

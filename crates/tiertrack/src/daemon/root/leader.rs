@@ -136,6 +136,8 @@ impl Leadership {
             let (commands, askers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
             (timeout(COMMIT_PATIENCE, group.propose(leader, &commands)).await, askers)
         };
+        let (succession, doubter) = (self.succession.clone(), self.root.clone());
+        let mut word_from_the_vault = pin!(succession.await_word_from_the_vault(&doubter));
         let (mut in_flight, mut leaders) = (pin!(Fuse::terminated()), group.leader());
         loop {
             while let Ok(question) = self.questions.try_recv() {
@@ -171,6 +173,7 @@ impl Leadership {
                 Some((ticket, answer)) = requests.next() => queue.replied(clock::now().mono, ticket, answer),
                 () = sleep((sequencer.due_at().min(queue.due_at()).max(now.mono) - now.mono).to_std()) => {}
                 _ = leaders.wait_for(|now| now.as_ref() != Some(leader)) => return "the leader has changed".into(),
+                () = &mut word_from_the_vault => return "the vault can be read again".into(),
                 (outcome, askers) = &mut in_flight => {
                     let outputs = match outcome {
                         Ok(Ok(outputs)) => outputs,

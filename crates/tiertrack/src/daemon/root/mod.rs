@@ -47,8 +47,9 @@ use futures_util::future::OptionFuture;
 use tiertrack_group::{Config, Group};
 use tiertrack_protocol::Tuning;
 use tiertrack_root::Timekeeper;
+use tiertrack_root::vault::{Object, Standing};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 pub(crate) use self::api::preconditions::revision;
@@ -241,7 +242,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     let mut duties = JoinSet::new();
     duties.spawn_on(peers.serve(peer_port, root.clone()), consensus.handle());
     duties.spawn_on(hubs::send_heartbeats(root.clone(), shared_status.clone(), receive), consensus.handle());
-    let succession = Succession { founding, vault: vault.clone() };
+    let succession = Succession { founding, vault: vault.clone(), trusts_disk: args.trust_disk };
     let leadership = consensus
         .spawn(Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), succession }.run());
     let routes = api::router(root.clone(), registry).merge(super::page::router(false));
@@ -270,9 +271,13 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         Some(Err(panic)) = duties.join_next() => bail!(tiertrack_group::Error::Restart(panic.to_string())),
         () = stop => {}
     }
-    let vault = vault.filter(|_| shared_status.is_leading());
-    group.stop();
+    let (vault, (keep, mut last)) = (vault.filter(|_| shared_status.is_leading()), oneshot::channel());
+    group.stop_and_look(|state| {
+        keep.send((state.0.vault() == Standing::Whole).then(|| Object::of_state(&state.0))).ok();
+    });
     member.await??;
-    OptionFuture::from(vault.as_ref().map(|vault| vault.write_last_state(&root))).await;
+    if let Some((vault, state)) = vault.zip(last.try_recv().ok().flatten()) {
+        vault.write_last_state(state).await;
+    }
     Ok(())
 }

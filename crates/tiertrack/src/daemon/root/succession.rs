@@ -9,14 +9,14 @@ use tiertrack_group::Leader;
 use tiertrack_protocol::history::History;
 use tiertrack_protocol::{TokenHash, Tuning};
 use tiertrack_query::Time;
-use tiertrack_root::vault::{Heir, Name, Standing, Unusable, VaultStep};
+use tiertrack_root::vault::{Entries, Heir, Name, Standing, Unusable, VaultStep};
 use tiertrack_root::{Command, State};
 use tokio::time::{sleep, timeout};
 
 use super::Root;
 use super::handle::blocking;
 use super::leader::{COMMIT_PATIENCE, SharedStatus};
-use super::vault::{BRIEFLY, Vault};
+use super::vault::{BRIEFLY, Vault, make_folder};
 use crate::http::hash_token;
 
 const SHORTEST_TOKEN: usize = 16;
@@ -56,9 +56,12 @@ impl Founding {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct Succession {
     pub founding: Option<Founding>,
     pub vault: Option<Vault>,
+    /// The operator vouches for this root's data.
+    pub trusts_disk: bool,
 }
 
 impl Succession {
@@ -67,20 +70,24 @@ impl Succession {
         let (is_founded, standing) = root.glance(|state| (state.is_founded(), state.vault())).await;
         let mut listed = Vec::new();
         if let Some(vault) = &self.vault {
-            if standing == Standing::None && (is_founded || !root.history.exists()) {
-                vault.make_folder();
+            if standing == Standing::None && is_founded {
+                make_folder(&vault.location);
             }
-            if status.unread_vault.lock().is_some() {
-                match self.read(vault, root, is_founded).await? {
-                    Ok((names, commands)) if commands.is_empty() => listed = names,
-                    Ok((_, commands)) => {
-                        tracing::info!("loading the state that the vault has");
-                        propose(root, leader, commands).await;
+            let is_first = status.unread_vault.lock().is_some();
+            if is_first && self.trusts_disk && root.glance(State::doubts_its_disk).await {
+                propose(root, leader, [vec![Command::Vault(VaultStep::EndOfDoubt)]]).await;
+                return Ok(false);
+            }
+            if is_first || root.glance(|state| state.doubted_place().is_some()).await {
+                match self.read(vault, root, is_founded, is_first && !root.group.had_proven_disk()).await? {
+                    Ok((names, entries)) if entries.is_empty() => listed = names,
+                    Ok((_, entries)) => {
+                        propose(root, leader, entries).await;
                         return Ok(false);
                     }
                     Err(why) => {
                         *status.unread_vault.lock() = Some(format!(
-                            "the roots cannot load the vault at {}: {why}. To do without what it holds, give them an empty one",
+                            "the roots cannot load the vault at {}: {why}. To do without what it holds, or if the network is new, give them an empty one",
                             vault.location
                         ));
                         sleep(RETRY).await;
@@ -94,31 +101,54 @@ impl Succession {
         if group.is_some() || standing != Standing::None || !is_founded {
             commands.push(Command::Vault(VaultStep::Reign { group }));
         }
-        let may_lead = propose(root, leader, commands).await && root.glance(State::is_founded).await;
+        let may_lead = propose(root, leader, commands.into_iter().map(|it| vec![it])).await
+            && root.glance(State::is_founded).await;
         status.unread_vault.lock().take_if(|_| may_lead);
         Ok(may_lead)
     }
 
-    /// Gives what the vault lists, and the commands that load it if it has a later state.
+    /// Ends if the roots doubt their disks, once the vault can settle that. The leader must then take over again.
+    pub async fn await_word_from_the_vault(&self, root: &Root) {
+        while let Some(vault) = &self.vault
+            && root.glance(|state| state.doubted_place().is_some()).await
+        {
+            sleep(RETRY).await;
+            if let Ok(names) = vault.list().await
+                && root
+                    .read(move |state| state.doubted_place().is_some() && Heir::of(state).is_settled_by(&names))
+                    .await
+            {
+                return;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Gives what the vault lists, and what is to be proposed before the roots go on.
     async fn read(
         &self,
         vault: &Vault,
         root: &Root,
         is_founded: bool,
-    ) -> anyhow::Result<Result<(Vec<Name>, Vec<Command>), Unusable>> {
+        is_unproven: bool,
+    ) -> anyhow::Result<Result<(Vec<Name>, Entries), Unusable>> {
         let (mut heir, time) =
             (root.read(Heir::of).await.with_file(root.history.read().await), root.now().wall.to_time());
         if let Some(founding) = self.founding.as_ref().filter(|_| !is_founded) {
             heir = heir.with_founder(founding.admin().context("cannot found the network")?, time);
         }
-        let listed = match heir.needs_the_vault() {
+        if is_unproven {
+            heir = heir.on_an_unproven_disk();
+        }
+        // Nothing counts in a doubt, so a slow vault holds nothing up then.
+        let listed = match heir.needs_the_vault() || root.glance(State::doubts_its_disk).await && !is_unproven {
             true => vault.list().await,
-            false => Ok(timeout(BRIEFLY, vault.list()).await.ok().and_then(Result::ok).unwrap_or_default()),
+            false => timeout(BRIEFLY, vault.list()).await.map_err(|late| late.to_string()).flatten(),
         };
         let mut vault = vault.clone();
         let inherit = move || {
-            let names = listed.map_err(Unusable::Store)?;
-            heir.inherit(&names, &mut vault, time, rand::random()).map(|commands| (names, commands))
+            let entries = heir.inherit(listed.as_deref().map_err(String::as_str), &mut vault, time, rand::random())?;
+            Ok((listed.unwrap_or_default(), entries))
         };
         Ok(blocking(inherit).await)
     }
@@ -131,10 +161,10 @@ impl Succession {
     }
 }
 
-/// Each as an entry of its own. Returns whether all have committed.
-async fn propose(root: &Root, leader: &Leader, commands: Vec<Command>) -> bool {
-    for command in commands {
-        if !matches!(timeout(COMMIT_PATIENCE, root.group.propose(leader, &[command])).await, Ok(Ok(_))) {
+/// Returns whether all have committed.
+async fn propose(root: &Root, leader: &Leader, entries: impl IntoIterator<Item = Vec<Command>>) -> bool {
+    for entry in entries {
+        if !matches!(timeout(COMMIT_PATIENCE, root.group.propose(leader, &entry)).await, Ok(Ok(_))) {
             return false;
         }
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tiertrack_archive::{Error, Location, WriteOnce};
-use tiertrack_root::vault::{FOLDERS, Name, Object, Reply, Request, Shelf, Standing};
+use tiertrack_root::vault::{FOLDERS, Name, Object, Reply, Request, Shelf};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
@@ -27,10 +27,6 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const PATIENCE_WITH_A_STATE: Duration = Duration::from_secs(300);
 /// How long a root that has its state puts off its work for the vault: as it starts, as it first leads, and as it stops.
 pub(super) const BRIEFLY: Duration = Duration::from_secs(1);
-/// How long a state waits for the roots to compare theirs, which those of a large fleet do seldom. The log only grows meanwhile.
-const CONFIRMED_WITHIN: Duration = Duration::from_secs(60);
-/// The same for the state that ends a gap, in which a loss of every root would be an epoch.
-const CONFIRMED_IN_A_GAP_WITHIN: Duration = Duration::from_secs(5);
 const AT_A_STOP: Duration = Duration::from_secs(5);
 /// At 100 ms each, the log since a state is read in two seconds.
 const READS_AT_ONCE: usize = 64;
@@ -53,6 +49,15 @@ pub fn keep_apart(vault: Option<&Location>, archive: Option<&Location>) -> anyho
     Ok(())
 }
 
+/// Only for whoever knows that the network has never had this vault: the command that sets it up, or roots whose own state says so. To
+/// any others, a folder that is not mounted must not pass for an empty one.
+pub fn make_folder(vault: &Location) {
+    let make = |folder| DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    if let Some(Err(error)) = vault.folder().map(make) {
+        tracing::warn!(%error, "cannot make the vault's folder");
+    }
+}
+
 impl Vault {
     /// Refuses a store that overwrites. One that is away is checked before its first write.
     pub async fn open(location: Location) -> anyhow::Result<Vault> {
@@ -63,14 +68,6 @@ impl Vault {
             bail!(anyhow::Error::from(error).context(unusable()));
         }
         Ok(vault)
-    }
-
-    /// Only for roots that have never had a vault. To any others, a folder that is not mounted must not pass for an empty one.
-    pub fn make_folder(&self) {
-        let make = |folder| DirBuilder::new().recursive(true).mode(0o700).create(folder);
-        if let Some(Err(error)) = self.location.folder().map(make) {
-            tracing::warn!(%error, "cannot make the vault's folder");
-        }
     }
 
     pub fn serve(&self, root: &Root, request: Request) -> impl Future<Output = Reply> + use<> {
@@ -95,9 +92,7 @@ impl Vault {
     }
 
     /// Call once the last leader has stopped cleanly. A later release then has no log of this one's to replay.
-    pub async fn write_last_state(&self, root: &Root) {
-        let state = root.group.read(|state| (state.0.vault() == Standing::Whole).then(|| Object::of_state(&state.0)));
-        let Some(state) = state.filter(|_| !root.group.is_faulty()) else { return };
+    pub async fn write_last_state(&self, state: Object) {
         if !matches!(timeout(AT_A_STOP, self.write_state(state)).await, Ok(Ok(()))) {
             tracing::warn!("the last state has not reached the vault, which has its log instead");
         }
@@ -146,14 +141,8 @@ impl Shelf for Vault {
 
 /// A state replaces the log before it, so one that has gone wrong in memory must not be written.
 async fn confirmed_state(root: &Root) -> Result<Object, String> {
-    let (standing, state) = root.read(|state| (state.vault(), Object::of_state(state))).await;
-    let patience = match standing {
-        Standing::Whole => CONFIRMED_WITHIN,
-        Standing::Behind => CONFIRMED_IN_A_GAP_WITHIN,
-        // It has only just been loaded, and nothing counts until it is written.
-        _ => Duration::ZERO,
-    };
-    root.group.confirmed(patience).await.map(|()| state).map_err(|why| why.to_string())
+    let state = root.read(Object::of_state).await;
+    root.group.confirmed().await.map(|()| state).map_err(|why| why.to_string())
 }
 
 async fn encode(object: Object) -> (String, Bytes) {

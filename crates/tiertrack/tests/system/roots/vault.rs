@@ -1,5 +1,7 @@
 //! Every root is lost, and the vault brings them back. Or the vault fails, and they go on without it.
 
+mod vouching;
+
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;

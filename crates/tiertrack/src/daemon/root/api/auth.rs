@@ -34,7 +34,7 @@ impl Viewer {
 
     /// Unlike [`Viewer::admit`], this does not show that the roots have a time.
     pub(super) async fn look_up(root: &Root, sure: Sure, hash: TokenHash, since: Instant) -> Result<Self, ApiError> {
-        root.know_revocations().await?;
+        root.know_revocations(hash).await?;
         let found = root.glance(move |state| state.authorize(&hash).map(|(who, it)| (who.to_owned(), it.clone())));
         match found.await.ok_or_else(ApiError::unauthorized)? {
             (_, Token { role: Role::Send(_), .. }) => {

@@ -121,11 +121,15 @@ pub(super) async fn status(State(root): State<Root>, _: Viewer) -> Json<NetworkS
 pub(super) async fn backup(State(root): State<Root>, _: Admin) -> Result<impl IntoResponse, ApiError> {
     /// A pool of their own, so that no viewer can end a download. Making one takes three times the state's size.
     static DOWNLOADS: LazyLock<Pool> = LazyLock::new(|| Pool::new(64 << 20, 1));
+    /// A comparison of the largest state takes a few seconds.
+    const COMPARED_WITHIN: std::time::Duration = std::time::Duration::from_secs(20);
     // A root that has given a backup can restore it.
     root.save_history().await;
-    let backup = DOWNLOADS.in_turn(move || {
-        let snapshot = root.group.read(|state| state.0.capture());
-        DOWNLOADS.keep_bytes(crate::daemon::root::backup::seal(&snapshot()))
-    });
+    let snapshot = root.read(|state| state.capture()).await;
+    let confirmed = tokio::time::timeout(COMPARED_WITHIN, root.group.confirmed()).await;
+    if !matches!(confirmed, Ok(Ok(()))) {
+        return Err(ApiError::unavailable("the other roots have not confirmed that they have the same state"));
+    }
+    let backup = DOWNLOADS.in_turn(move || DOWNLOADS.keep_bytes(crate::daemon::root::backup::seal(&snapshot())));
     Ok(([(CONTENT_TYPE, "application/octet-stream")], leased(backup.await)?))
 }

@@ -1,0 +1,168 @@
+//! Who vouches that the state which roots begin with is the newest.
+//!
+//! No state can show that of itself: an old copy of a vault or of a disk is as valid as the last. So each root tells its hubs the
+//! `version` that it has reached, and roots that cannot be sure ask them. A hub that was told of a later one proves that this state is old.
+//!
+//! | The roots begin with | Who vouches | Until then |
+//! |---|---|---|
+//! | Disks that are proven not to be old copies, or that a whole vault agrees with | Nobody need | |
+//! | Any other disks | The vault once it can be read, or over half the hubs | Nothing counts, and no token is taken |
+//! | The vault's state | Over half the hubs | Nothing counts, and only the tokens that the operator brought are taken |
+//! | A founding | Any hub | No answer is given |
+//!
+//! What a hub was told is not signed, so it is believed only at that hub's first link.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_protocol::TokenHash;
+use tiertrack_query::{HubId, Time};
+
+use super::{Standing, State};
+use crate::vault::Position;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Source {
+    #[default]
+    Own,
+    /// No hub has linked since.
+    Founding,
+    /// With the tokens that the operator vouches for.
+    Vault(BTreeSet<TokenHash>),
+    /// One that may be an old copy, with where its log had got to. It `is_old` once a node has shown that.
+    Disk { position: Position, writer: (u64, u64), is_old: bool },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Vouching {
+    source: Source,
+    /// For each hub that has yet to be asked, the last version that it may have been told of.
+    known_to: BTreeMap<HubId, u64>,
+}
+
+impl Vouching {
+    pub fn note_founding(&mut self) {
+        self.source = Source::Founding;
+    }
+
+    /// It explains whatever any hub has been told.
+    pub fn note_epoch(&mut self) {
+        self.known_to.clear();
+        match &mut self.source {
+            Source::Founding => self.source = Source::Own,
+            Source::Disk { is_old, .. } => *is_old = false,
+            Source::Own | Source::Vault(_) => {}
+        }
+    }
+}
+
+impl State {
+    /// Call before the version moves on. A hub that was not asked after an earlier load can have been told of nothing since.
+    fn ask_hubs(&mut self, source: Source, accepts_an_epoch: bool, time: Time) {
+        let vouching = &mut self.vault.vouching;
+        vouching.source = source;
+        (0..self.hubs.len() as HubId).for_each(|hub| _ = vouching.known_to.entry(hub).or_insert(self.version));
+        self.await_most_hubs(accepts_an_epoch);
+        self.await_witnesses();
+        self.pass_unknown_versions(time);
+    }
+
+    pub(super) fn doubt_the_vault(&mut self, brought: BTreeSet<TokenHash>, accepts_an_epoch: bool, time: Time) {
+        self.ask_hubs(Source::Vault(brought), accepts_an_epoch, time);
+    }
+
+    pub(super) fn doubt_the_disk(&mut self, time: Time) {
+        let (position, writer) = (self.vault.position, self.vault.writer);
+        if self.vault.standing == Standing::Whole {
+            self.vault.standing = Standing::Loaded { has_heard_hubs: false };
+        }
+        self.ask_hubs(Source::Disk { position, writer, is_old: false }, false, time);
+    }
+
+    /// What has been applied during the doubt is not in the vault, so there is a gap until the next state is.
+    pub(super) fn stop_doubting_the_disk(&mut self) {
+        if self.doubts_its_disk() {
+            self.leave_the_vault(Standing::Behind);
+        }
+        if self.doubts_its_disk() {
+            self.stop_awaiting_witnesses();
+            self.end_wait();
+        }
+    }
+
+    /// Whether the roots are waiting to learn that their disks were not old copies.
+    pub fn doubts_its_disk(&self) -> bool {
+        self.is_resuming() && self.is_from_a_doubted_disk()
+    }
+
+    /// If so, the roots' files of the history may be as old.
+    pub(in crate::state) fn is_from_a_doubted_disk(&self) -> bool {
+        matches!(self.vault.vouching.source, Source::Disk { .. })
+    }
+
+    /// The position and writer that the disks had, while the vault could still settle the doubt.
+    pub fn doubted_place(&self) -> Option<(Position, (u64, u64))> {
+        let may_ask = self.vault.standing == Standing::Loaded { has_heard_hubs: false };
+        let Source::Disk { position, writer, .. } = self.vault.vouching.source else { return None };
+        may_ask.then_some((position, writer))
+    }
+
+    /// Whether the disks have been shown to be old. The vault may have all that they lack, so the roots wait for it as restored ones do.
+    pub fn awaits_the_vault(&self) -> bool {
+        matches!(self.vault.vouching.source, Source::Disk { is_old: true, .. })
+    }
+
+    /// Some node knows of more than this state. Returns whether the vault is to be awaited, in place of an epoch.
+    pub(in crate::state) fn turns_to_the_vault(&mut self) -> bool {
+        let may_ask = self.doubted_place().is_some();
+        if let Source::Disk { is_old, .. } = &mut self.vault.vouching.source {
+            *is_old = may_ask;
+        }
+        may_ask
+    }
+
+    /// Begins an epoch if the roots were waiting for a vault, and are to do without it.
+    pub(super) fn give_up_awaiting_the_vault(&mut self) {
+        if self.awaits_the_vault() {
+            self.takes_proof(self.vault.position.commands, "the roots' data was an old copy, and no vault has more");
+        }
+    }
+
+    /// Whether the network has been founded, and no hub has yet said whether it had been before.
+    pub fn awaits_a_first_hub(&self) -> bool {
+        self.vault.vouching.source == Source::Founding && self.has_hubs_to_hear()
+    }
+
+    /// What a hub may be told, once it has been asked.
+    pub(crate) fn version_for_hubs(&self) -> Option<u64> {
+        (!self.is_resuming()).then_some(self.version)
+    }
+
+    pub(in crate::state) fn known_to(&self, hub: HubId) -> Option<u64> {
+        self.vault.vouching.known_to.get(&hub).copied()
+    }
+
+    pub(in crate::state) fn hear_of_later_version(&mut self, hub: HubId) {
+        if let Some(version) = self.known_to(hub) {
+            self.takes_proof(version.rotate_left(32), "a hub has been told of a later state than these roots had");
+        }
+    }
+
+    pub(in crate::state) fn note_vouched(&mut self, hub: HubId) {
+        let vouching = &mut self.vault.vouching;
+        vouching.known_to.remove(&hub);
+        if vouching.source == Source::Founding {
+            vouching.source = Source::Own;
+        }
+    }
+
+    /// Whether one of so many `roots` must not take this token yet. A lone one that was restored with its file has missed no change.
+    pub fn may_have_missed_revocation_of(&self, token: &TokenHash, roots: usize) -> bool {
+        self.awaits_witnesses()
+            && match &self.vault.vouching.source {
+                Source::Own | Source::Founding => roots > 1,
+                Source::Vault(brought) => !brought.contains(token),
+                Source::Disk { .. } => true,
+            }
+    }
+}
