@@ -101,7 +101,7 @@ impl World {
         })
     }
 
-    fn while_roots_are_down(&mut self, work: impl FnOnce(&mut World) -> Result<()>) -> Result<()> {
+    pub fn while_roots_are_down(&mut self, work: impl FnOnce(&mut World) -> Result<()>) -> Result<()> {
         let mut roots = (0..self.plan.roots).map(Node::Root);
         roots.clone().for_each(|root| self.stop(root, Host::Dead));
         self.survey_paths();
@@ -129,8 +129,8 @@ impl World {
     /// Call after each command.
     pub fn check_vault(&mut self) -> Result<()> {
         let Some(vault) = self.control.vault.as_mut().filter(|it| it.fault == Well) else { return Ok(()) };
-        let is_owed =
-            self.control.leader.is_some() && self.control.state.vault() != Standing::Loaded { has_heard_hubs: false };
+        // Restored roots leave the vault alone until they have heard from hubs.
+        let is_owed = self.control.leader.is_some() && self.control.state.may_write_to_the_vault();
         vault.well_since = is_owed.then(|| vault.well_since.unwrap_or(self.now));
         let is_late = vault.well_since.is_some_and(|since| self.now - since > WHOLE_WITHIN);
         let standing = self.control.state.vault();

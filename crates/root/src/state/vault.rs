@@ -140,6 +140,11 @@ impl State {
         self.vault.writer
     }
 
+    /// Whether nothing but the store itself keeps the vault from being whole.
+    pub fn may_write_to_the_vault(&self) -> bool {
+        self.vault() != Standing::Loaded { has_heard_hubs: false } && self.title_to_the_vault() != Title::Unproven
+    }
+
     pub(crate) fn title_to_the_vault(&self) -> Title {
         match self.vault.is_heir {
             false => Title::None,

@@ -51,6 +51,7 @@ mod misjudged_runs;
 mod moved_runs;
 mod moves;
 mod old_labels;
+mod old_states;
 mod on_site;
 mod one_list;
 mod overloads;

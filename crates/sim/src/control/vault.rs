@@ -31,7 +31,7 @@ pub enum VaultFault {
 }
 
 #[derive(Clone, Default)]
-struct Objects(BTreeMap<Name, Vec<u8>>);
+pub struct Objects(BTreeMap<Name, Vec<u8>>);
 
 impl Objects {
     fn names(&self) -> Vec<Name> {
@@ -52,7 +52,7 @@ pub struct Vault {
     /// What a request takes at most, when all is well.
     delay: Millis,
     pub fault: VaultFault,
-    objects: Objects,
+    pub objects: Objects,
     /// By when each is carried out. It has no ticket if its leader has gone.
     under_way: BTreeMap<(Instant, u64), (Option<Ticket>, Request)>,
     pub(super) shipper: Option<Shipper<Edit>>,
@@ -222,6 +222,37 @@ impl ControlRoom {
         (self.snapshot, self.journal) = (self.state.snapshot(), Vec::new());
         ensure!(end > own || loaded.digest()() == self.state.digest()(), "a vault has another state: at {end}");
         Ok(end == own)
+    }
+
+    /// Call while no root is running. Every disk is put back from an image, and the first leader settles what to go on from.
+    #[cfg(test)]
+    pub fn start_from_an_image(&mut self, at: Instant, image: &[u8]) -> Result<()> {
+        (self.state, self.proposed) = (State::restore(image)?, Default::default());
+        self.consult_the_vault(at, Heir::on_an_unproven_disk)
+    }
+
+    /// Whether the leader would take over again, since the vault can now settle a doubt of the disks.
+    #[cfg(test)]
+    pub fn has_word_from_the_vault(&self) -> bool {
+        let vault =
+            self.vault.as_ref().filter(|it| it.fault != VaultFault::Down && self.state.doubted_place().is_some());
+        vault.is_some_and(|it| Heir::of(&self.state).is_settled_by(&it.objects.names()))
+    }
+
+    /// Call while there is no leader.
+    #[cfg(test)]
+    pub fn consult_the_vault(&mut self, at: Instant, heir: fn(Heir) -> Heir) -> Result<()> {
+        let vault = self.vault.as_mut().context("there is no vault")?;
+        let names = vault.objects.names();
+        let listed = if vault.fault == VaultFault::Down { Err("it is down") } else { Ok(&*names) };
+        loop {
+            let entries = heir(Heir::of(&self.state)).inherit(listed, &mut vault.objects, EPOCH + at, 7)?;
+            if entries.is_empty() {
+                (self.snapshot, self.journal, self.reader) = (self.state.snapshot(), Vec::new(), Reader::default());
+                return Ok(());
+            }
+            entries.into_iter().flatten().for_each(|command| drop(self.state.apply(command)));
+        }
     }
 
     /// The first leader after a restore reads the vault. Returns whether that has given it a state.

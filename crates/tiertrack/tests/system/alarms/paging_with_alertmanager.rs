@@ -1,6 +1,7 @@
 //! Whether a person is paged, as seen by the receiver behind a real Alertmanager.
 
 mod identities;
+mod restores;
 mod workflow;
 
 use std::fs;

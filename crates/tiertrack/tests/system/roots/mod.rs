@@ -4,7 +4,7 @@ mod damage;
 mod epochs;
 mod revocations;
 pub mod rolling_forward;
-mod vault;
+pub mod vault;
 mod watch;
 
 use std::collections::BTreeMap;
