@@ -7,14 +7,14 @@ use tiertrack_query::Millis;
 use crate::action::Action;
 use crate::control::VaultFault;
 use crate::rewinds::Rewinds;
-use crate::rewinds::Step::{Backup, Fault, Restore};
+use crate::rewinds::Step::{Backup, Fault, StartAnew};
 use crate::roster::Node;
 
 /// Longer than a hub goes without a heartbeat.
 const AGES: [Millis; 3] = [12_000, 17_300, 60_000];
 
 fn start(seed: u64) -> Rewinds {
-    let mut rewinds = Rewinds::with_vault(seed, false, Some([20, 100][seed as usize % 2])).unwrap();
+    let mut rewinds = Rewinds::with_vault(seed, false, Some([2, 100][seed as usize % 2])).unwrap();
     rewinds.world.histories.has_no_operator = true;
     rewinds.after(Backup, 5000 + 130 * seed as Millis).unwrap();
     rewinds
@@ -34,21 +34,36 @@ fn finish(mut rewinds: Rewinds) {
     rewinds.come_to_rest().unwrap();
 }
 
+/// Every root is lost just after some `fault`, and the vault is put back from a copy of this `age`.
+fn with_an_old_vault(seed: u64, age: Millis, fault: fn(&mut Rewinds)) -> Rewinds {
+    let mut rewinds = start(seed);
+    let old = rewinds.world.control.vault.as_ref().unwrap().objects.clone();
+    rewinds.run_for(age).unwrap();
+    fault(&mut rewinds);
+    rewinds.after(StartAnew, 0).unwrap();
+    let vault = rewinds.world.control.vault.as_mut().unwrap();
+    let (heir, _) = vault.restored.take().unwrap();
+    vault.replace();
+    (vault.objects, vault.restored) = (old, Some((heir, false)));
+    rewinds.run_for(30_000).unwrap_or_else(|error| panic!("{seed}: {error:#}"));
+    rewinds
+}
+
 #[test]
 fn an_old_copy_of_the_vault_begins_an_epoch() {
     for seed in 0..24 {
-        let mut rewinds = start(seed);
-        let old = rewinds.world.control.vault.as_ref().unwrap().objects.clone();
-        rewinds.run_for(AGES[seed as usize % 3]).unwrap();
-        lose_depot_and_restart_hubs(&mut rewinds);
-        rewinds.after(Restore(0), 0).unwrap();
-        let vault = rewinds.world.control.vault.as_mut().unwrap();
-        let (heir, _) = vault.restored.take().unwrap();
-        vault.replace();
-        (vault.objects, vault.restored) = (old, Some((heir, false)));
-        rewinds.run_for(30_000).unwrap();
+        let rewinds = with_an_old_vault(seed, AGES[seed as usize % 3], lose_depot_and_restart_hubs);
         assert!(rewinds.world.control.state.awaits_an_operator(), "{seed}");
         finish(rewinds);
+    }
+}
+
+/// A hub keeps what it has reported until a heartbeat acknowledges that, and the same heartbeat gives it the version.
+#[test]
+fn what_a_vault_lacks_since_the_last_heartbeat_is_reported_again_before_any_answer() {
+    for seed in 0..48 {
+        let lose_depot = |it: &mut Rewinds| it.after(Fault(Action::Kill { node: Node::Depot(0) }), 0).unwrap();
+        finish(with_an_old_vault(seed, 1000 + 1000 * (seed as Millis % 9), lose_depot));
     }
 }
 

@@ -176,6 +176,9 @@ fn a_depot_and_a_hub_that_have_been_revoked_are_not_awaited() {
     succeeded(network.cli("r1", &["backup", "saved"]));
     let covered = network.log("d3", "t3", 7.0);
     network.await_value("total", covered);
+    until("the root knows every node's certificate", || {
+        network.api("r1").get("/api/v1/nodes").is_ok_and(|nodes| !nodes.to_string().contains(r#""serial_tag":null"#))
+    });
     for node in ["d3", "h2"] {
         succeeded(network.cli("r1", &["cert", "revoke", "--tls", network.node(node).tls.to_str().unwrap()]));
     }
