@@ -12,7 +12,7 @@ A limit needs two runs that leave every node with the same bytes, the safe resul
 | A zero of 0.1.0 | Agreed, narrowly | `null` claims nothing. Only the roots lack the fact: a depot's log may have it. A row that 0.2.0 to 0.5.0 converted still says `true`, and the roots cannot now pick those out |
 | A slow clock that every node shares | Agreed | The sender and the control room are told, and nothing acknowledged is lost |
 | `pending accept` with the log out of reach | Agreed | It waits by default. An operator chooses, and is given the number |
-| A flipped bit | **In part** | Answering until the next comparison is a limit. Saving is not: the fact is that comparison's verdict. `Health::confirmed` gives up after 10 s, and the vault's `Object::of_state` never asks for it. That is [a known issue](../../docs/known-issues/wrong/a-root-that-goes-wrong-in-memory-can-save-its-state-unchecked.md) |
+| A flipped bit | **In part** | Answering until the next comparison is a limit. Saving is not: the fact is that comparison's verdict. `Health::confirmed` gives up after 10 s, and the vault's `Object::of_state` never asks for it. That was a known issue, and is [mended](../vouching.md#states-that-are-saved) |
 | A note in the same words, with no `seen_at` | Agreed | It cancels no page |
 | A note that a second restart leaves undated | Agreed | Nothing measures the time that a depot was off. It pages |
 | A broker's crash | Agreed | The second run needs the crash too, or the packet ids differ. The entry now says so. It counts, and drops nothing |

@@ -54,6 +54,27 @@ fn an_old_copy_of_the_vault_begins_an_epoch_though_every_node_has_restarted() {
 }
 
 #[test]
+fn no_coverage_goes_back_in_silence_if_the_newest_objects_are_deleted() {
+    let mut network = Network::start();
+    await_vault(&network, "r1", "whole");
+    network.await_value("total", network.log("d1", "t1", 3.0));
+    let kept = objects(&network, "log").pop().unwrap();
+    let covered = network.log("d1", "t1", 7.0);
+    network.await_value("total", covered);
+    network.kill("d1");
+    destroy_roots(&mut network);
+    objects(&network, "log").into_iter().filter(|it| *it > kept).for_each(|it| fs::remove_file(it).unwrap());
+    start_roots(&mut network);
+    until("it answers, or has begun an epoch", || match network.api("r1").get("/api/v1/answers") {
+        Ok(first) => {
+            assert!(first["sources"][0]["covered_to"].as_i64() >= Some(covered), "{first}");
+            true
+        }
+        Err(refusal) => refusal.to_string().contains("--call-it-a-restore"),
+    });
+}
+
+#[test]
 fn roots_on_new_machines_wait_for_a_folder_that_is_not_mounted() {
     let mut network = Network::start();
     let (vault, away) = (network.path("network/vault"), network.path("away"));
