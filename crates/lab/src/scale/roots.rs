@@ -120,8 +120,17 @@ impl Roots {
         (first..first + count).map(stream).collect()
     }
 
+    /// There are no answers until a hub has linked.
+    pub async fn await_founding(&self, patience: Duration) -> Result<()> {
+        self.await_success(0, "/-/ready", patience).await
+    }
+
     pub async fn await_answers(&self, root: usize, patience: Duration) -> Result<()> {
-        let ask = || self.call_root(root, reqwest::Method::GET, "/api/v1/answers?query=warm_units").send();
+        self.await_success(root, "/api/v1/answers?query=warm_units", patience).await
+    }
+
+    async fn await_success(&self, root: usize, path: &str, patience: Duration) -> Result<()> {
+        let ask = || self.call_root(root, reqwest::Method::GET, path).send();
         let answered = async {
             while !ask().await.is_ok_and(|reply| reply.status().is_success()) {
                 self.usage()?;

@@ -14,6 +14,7 @@ use tiertrack_query::Time;
 use self::vouching::Vouching;
 use super::State;
 use super::founding::in_parts;
+use super::restore::Origin;
 use crate::vault::{Position, deflate, inflate};
 use crate::{Change, Command};
 
@@ -157,7 +158,7 @@ impl State {
     pub(super) fn begin_reign(&mut self, group: Option<u64>) {
         self.founding_parts.clear();
         let VaultRecord { standing, writer, .. } = self.vault;
-        if standing == Standing::None && self.ticks == 0 {
+        if self.restore.origin == Origin::Founding && self.ticks == 0 {
             self.vault.vouching.note_founding();
         }
         let is_new = standing == Standing::Unread || writer.0 == 0;

@@ -87,7 +87,7 @@ async fn run(args: &Args, dir: &Path, results: &mut Value) -> Result<bool> {
 
     let tune = crate::bench::national::tune(&args.tune);
     let (roots, began) = (Roots::start(dir, &fleet_dir, &fleet, args.roots(), &tune)?, Instant::now());
-    let founded = roots.await_answers(0, FOUND_WITHIN).await;
+    let founded = roots.await_founding(FOUND_WITHIN).await;
     results["found_ms"] = json!(began.elapsed().as_millis());
     founded.context("founding")?;
     eprintln!("founded in {} ms", results["found_ms"]);
