@@ -24,7 +24,8 @@ An excursion stays with the reading in its id. So a note stays on what its autho
 | A value that stood, and whose end then shows it short, is withdrawn, though all came in order | Otherwise the list depends on the timing of batches. The depot says so, and not the root, so that a log of 0.5.0 replays to the same list |
 | A late reading's value goes into an earlier version's excursion with the same start and end | Leaving that as it was would hide the value, since the new version lists no twin |
 
-`Found` and its widening stay. Looking back needs them, and so does the replay of a 0.5.0 root's log, which is why `reaches_to`, `cut_around` and `widen_under_other_version` were not deleted.
+`Found` and its widening, `merge_into`, stay, since looking back needs them. `note_part`, `cut_around` and `widen_under_other_version` are only for replaying a 0.5.0 root's log, and are in `earlier_merging.rs`.
+An excursion keeps `reaches_to`, since one that is open at an upgrade must be cut no sooner than that.
 
 ## What else was rejected
 
@@ -72,7 +73,7 @@ Readings in order cause the same events as before, unless a value that stood is 
 
 ## What the kept plans showed
 
-Seven plans were left. We looked for one state that they shared, and found none. Three were of two readers that had seen different logs, and did not keep that fact.
+Eight plans and seeds were left. We looked for one state that they shared, and found none. Three were of two readers that had seen different logs, and did not keep that fact.
 
 | Plan | Cause | Cure |
 |---|---|---|
@@ -81,6 +82,7 @@ Seven plans were left. We looked for one state that they shared, and found none.
 | 1728 | A preview takes it that a run may precede it. So a sensor's very first reading "cut" that run, and a later session told of the cut again, when the true run had that start | A first reading shows that there is no run to find |
 | 6100820 | An old image's part of a run was joined to the part that a relabel had cut, and the cut stayed. Its warm readings were then in no excursion | The cut moves to the end of what is joined |
 | 6100724 | It was the first bug, which restatements removed. Under 4 timings of 300 the judge then missed that a run was resumed, since restored roots were covered past the retirement in one step | The judge goes by every report |
+| 6100269 | It had passed only for being given a vault. A rule ended while a depot had no sensor, so no cursor said that it was past that end. The rule then followed the depot's first sensor for one step | An event is dropped if the log had heard of the end before its step began |
 | 930403 | The judge placed a rule's end a minute late. A hub had joined the reports of a disk and of its damaged self, which logs no reset | The judge follows both |
 
 ### An owed recheck
@@ -100,3 +102,12 @@ excuses only the runs that are no newer than the gap, counts each excuse that it
 
 The excursion that the backlog had paused in keeps its false length. We left that, since it is what the promises say: a version of a rule is judged over what was logged while it was in force, and runs go by stay.
 To correct it, a depot would have to follow every ended rule for good, and a new depot would have to know the old one's readings. The rest of the backlog is listed and pages, which two cases pin, and the guide warns of it.
+
+### Imports and rechecks in the simulator
+
+One seed in five with rules now imports files, posts live readings as history, and rechecks. Of the first 400 such seeds, none had a wrong run or lost a page, and 15 paged for history. There were two causes.
+
+- A run that another version of its rule may have too is listed only at the end of its report, and so came after the mark had been read. The mark is now kept for such a run too.
+- A look back dropped the marks of its events, and its fresh restatements took the mark of whichever event was last. It now restates what plain batches touched first, and then what history did.
+
+A last seed was the judge's: history that had reached a live run was changed by a live reading, and rightly pages.

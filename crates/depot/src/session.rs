@@ -311,10 +311,14 @@ impl Session {
         let ended = BTreeMap::from_iter(
             layout.monitors.iter().filter(|it| it.terms.ended.is_some()).map(|it| (it.rule, it.terms)),
         );
-        // A step stops where a rule ends, but a look back goes on to the present.
+        // A step stops where a rule ends, but a look back goes on to the present. And no step has stopped for a rule that had no sensor here then.
         let is_in_time = |event: &ExcursionEvent| {
-            let terms = ended.get(&event.rule).filter(|it| old.looking_back.is_some_and(|to| it.born > to));
-            terms.and_then(|it| facts.heard_at(it.ended?)).is_none_or(|at| event.at <= at)
+            let Some((&terms, end)) = ended.get(&event.rule).and_then(|it| Some((it, facts.heard_at(it.ended?)?)))
+            else {
+                return true;
+            };
+            let was_passed = end <= old.time && !old.is_past_end_of(terms);
+            event.at <= end || !was_passed && old.looking_back.is_none_or(|to| terms.born <= to)
         };
         // The root cuts a run at its sensor's retirement, so of anything later it needs only the extremes. A period can even confirm one
         // then, with no new reading.

@@ -10,6 +10,7 @@ use super::clock::EPOCH;
 use super::control::VaultFault;
 use super::delivery::{Delivery, Disorder};
 use super::excursions::Rule;
+use super::families::Family;
 use super::hub_disks::DiskFault;
 use super::net::{Host, Trouble};
 use super::oracle::Edit;
@@ -277,6 +278,22 @@ pub enum Action {
         depot: usize,
         minutes: i64,
     },
+    /// Post a file of a sensor's readings from before the founding as history. This seed says which.
+    Import {
+        depot: usize,
+        sensor: usize,
+        seed: u64,
+    },
+    /// Have a depot's gateway post all that it sends as history from now on, though none of it is.
+    CallItHistory {
+        depot: usize,
+    },
+    /// Have a depot read a part of a sensor's past again, which begins so long ago.
+    Recheck {
+        depot: usize,
+        sensor: usize,
+        millis: Millis,
+    },
     /// End every fault.
     Heal,
 }
@@ -294,6 +311,7 @@ impl Action {
         !is_repair
             && !matches!(self, Action::SetVault { .. })
             && !is_preparation
+            && !Family::Imports.has(self)
             && !matches!(self, Silence { .. } | Action::Disorder { .. } | SetTemper { .. } | Action::HubDisk { .. })
     }
 
@@ -394,6 +412,9 @@ impl World {
             Action::SetTemper { depot, temper } => self.sites[depot].sensors.set_temper(temper),
             Action::Outage { millis } => self.outage(millis)?,
             Action::UploadHistory { depot, minutes } => self.sites[depot].sensors.history = minutes,
+            Action::Import { depot, sensor, seed } => self.import(depot, sensor, seed)?,
+            Action::CallItHistory { depot } => self.sites[depot].sensors.pass_for_history = true,
+            Action::Recheck { depot, sensor, millis } => self.recheck(depot, sensor, millis)?,
             Action::Heal => self.heal()?,
             _ => self.administer(action),
         }

@@ -132,7 +132,10 @@ impl World {
             ensure!(it.is_explained || !is_within, "an excursion is not explained: {id:?}, {it:?}");
             // With an Alertmanager, notices come to an end, and `pages` judges what has paged.
             let is_due = record.notice(id).is_some();
-            ensure!(self.plan.has_pagers || it.is_explained != is_due, "the wrong excursion pages: {id:?}, {it:?}");
+            ensure!(
+                self.plan.has_pagers || (it.is_explained || it.is_imported) != is_due,
+                "the wrong excursion pages: {id:?}, {it:?}"
+            );
 
             if truth.covered_to != state.cursor(id.depot).time {
                 continue;

@@ -24,6 +24,8 @@ pub enum Family {
     Relabels,
     /// Readings that come late, early or again.
     Disorder,
+    /// Readings that are posted as history, and rechecks.
+    Imports,
     /// Clocks that step, or are wrong at a start.
     Clocks,
     /// Queries that are added, replaced or deleted.
@@ -41,7 +43,7 @@ pub enum Family {
 }
 
 impl Family {
-    fn has(self, action: Action) -> bool {
+    pub fn has(self, action: Action) -> bool {
         use Action::{BringBack, Damage, DamageEnd, Displace, Restore, StartCopy, Swap, Wipe};
         match self {
             Family::DepotDisks => {
@@ -63,6 +65,9 @@ impl Family {
             Family::Moves => matches!(action, Action::MoveSensor { .. }),
             Family::Relabels => matches!(action, Action::Relabel { .. } | Action::RelabelDepot { .. }),
             Family::Disorder => matches!(action, Action::Disorder { .. } | Action::Resend { .. }),
+            Family::Imports => {
+                matches!(action, Action::Import { .. } | Action::CallItHistory { .. } | Action::Recheck { .. })
+            }
             Family::Clocks => {
                 matches!(action, Action::SetClock { .. } | Action::Reboot { .. } | Action::BootYearsOut { .. })
             }

@@ -4,7 +4,7 @@
 //! moved logger sends the same ones to both. A gateway sends to its depot, or to a clone that shares its address.
 
 use anyhow::{Context, Result, ensure};
-use tiertrack_depot::{Incoming, Receipt};
+use tiertrack_depot::{Incoming, Origin, Receipt, Sending, TooWide};
 use tiertrack_query::{Log, Mark, Millis, Reading, Record, SensorNo, Version};
 
 use super::clock::{DAY, EPOCH, HOUR, NEVER};
@@ -88,6 +88,10 @@ impl World {
 
     /// The same for a depot or its clone. There is no receipt if it is not running, or refuses the batch.
     pub fn send_to(&mut self, node: Node, batch: &[Reading]) -> Result<Option<Receipt>> {
+        self.send_as(node, batch, node.depot().is_some_and(|it| self.sites[it].sensors.pass_for_history))
+    }
+
+    pub fn send_as(&mut self, node: Node, batch: &[Reading], is_history: bool) -> Result<Option<Receipt>> {
         let (depot, at) = (node.depot().context("only a depot takes readings")?, self.now);
         let Oracle { roster, ledger, .. } = &mut self.oracle;
         let copy = self.copies.get_mut(&depot).filter(|_| node == Node::Copy(depot));
@@ -96,7 +100,9 @@ impl World {
         batch.iter().for_each(|it| ledger.send((sensors[usize::from(it.sensor)].id, it.time), it.value));
         let named =
             |&Reading { sensor, time, value }| Ok(Incoming { sensor: &sensors[usize::from(sensor)].name, time, value });
-        let outcome = process.ingest(site.clock.now(at), batch.iter().map(named));
+        let (items, too_wide) = (&mut Vec::from_iter(batch.iter().map(named)), TooWide::Rejected);
+        let sending = Sending { origin: Origin::Gateway, items, sent: &[], key: None, too_wide, is_history };
+        let outcome = process.take(site.clock.now(at), sending);
         let marks = self.read_disk(node)?;
         match outcome {
             Ok(receipt) => {

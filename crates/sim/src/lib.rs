@@ -30,6 +30,7 @@ mod holes;
 pub mod hostile;
 mod hub_copies;
 mod hub_disks;
+mod imports;
 mod ingress;
 mod kept;
 mod ledger;
@@ -264,7 +265,7 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     plans.retain(|plan| !args.only_quiet || plan.roster.most_leeway() > 0);
     let mut outcome = Outcome::default();
     for plan in plans {
-        let next = run_plan(args, plan.with_vault().without(&args.without), &outcome.violations);
+        let next = run_plan(args, plan.with_vault().with_imports().without(&args.without), &outcome.violations);
         outcome = outcome.and(next);
     }
     if args.has_every_world() {

@@ -43,12 +43,14 @@ pub struct Sensors {
     last_batch: Vec<Reading>,
     /// Minutes of once-a-minute readings that the first sensor sends ahead of its others, until they are taken.
     pub history: i64,
+    /// Their gateway posts whatever it has as history.
+    pub pass_for_history: bool,
 }
 
 impl Sensors {
     pub fn new(rng: Rng, unruly: bool) -> Sensors {
         let (sensors, last_batch) = Default::default();
-        Sensors { rng, unruly, temper: None, sensors, last_batch, history: 0 }
+        Sensors { rng, unruly, temper: None, sensors, last_batch, history: 0, pass_for_history: false }
     }
 
     pub fn set_temper(&mut self, temper: Temper) {

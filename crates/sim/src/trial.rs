@@ -28,7 +28,8 @@ const CURSORS_WITHOUT_NOTE: usize = 2;
 
 /// So many seeds must between them meet each of these outcomes, and those of [`super::corrections`].
 const ENOUGH_SEEDS: u64 = 300;
-const OUTCOMES: [&str; 9] = [
+const OUTCOMES: [&str; 10] = [
+    "excursions_imported",
     "alarms_cleared",
     "vaults_loaded",
     "readings_late",
@@ -196,6 +197,7 @@ fn check_rest(world: &mut World) -> Result<()> {
     world.check_corrections_are_shown()?;
     world.check_all_archived()?;
     world.check_depots_lists()?;
+    world.check_imports()?;
     world.check_pages()?;
     world.check_alarms()?;
     world.control.state.audit_allowances(true).map_err(|why| anyhow!("allowance has leaked: {why}"))?;
@@ -233,6 +235,7 @@ fn count(world: &mut World) -> Counts {
         ("rows_superseded", oracle.rows_superseded),
         ("logs_trimmed", trimmed),
         ("excursions_explained", world.count_excursions(|it| it.is_explained)),
+        ("excursions_imported", world.count_excursions(|it| it.is_imported)),
         ("excursions_past_grace", world.count_excursions(|it| it.explained_until.is_some() && !it.is_explained)),
         ("excursions_noted_at_depots", world.count_excursions(|it| it.notes().any(super::staff::is_staffs))),
         ("readings_archived", world.store.found),

@@ -216,7 +216,7 @@ pub struct ExcursionFinder {
 }
 
 /// The events of one step. A checkpoint's event replaces the one before it, so a long outage costs one for each run.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Events {
     list: Vec<ExcursionEvent>,
     continuing: BTreeMap<(RuleId, SensorNo), usize>,

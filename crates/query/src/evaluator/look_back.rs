@@ -155,7 +155,7 @@ impl LookBack {
         let layout = layout.looked_back_to(*self.versions.end()).filled_as(&present.plan.layout);
         let helper = Evaluator { finder: finder.clone(), ..self.queries.clone() };
         let rules = layout.rules();
-        let events = self.events.iter().filter(|event| rules.contains(&event.rule)).copied().collect();
+        let events = self.events.clone().into_list().into_iter().filter(|event| rules.contains(&event.rule)).collect();
         Ok(Some((present.under_with(log, &layout, &[present, &helper], None)?, events)))
     }
 }

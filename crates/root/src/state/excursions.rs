@@ -13,6 +13,7 @@ mod comparing;
 mod cuts;
 mod depot_notes;
 mod earlier_entries;
+mod earlier_merging;
 mod earlier_notes;
 mod edited_rules;
 mod events;
@@ -369,14 +370,16 @@ impl State {
         }
         for news in News::of(first.into_iter().chain(previewed)) {
             let is_history = is_history(news.first());
-            self.watch_imports(report, news, is_history, |state, news| match news {
-                News::Event(event) => state.take_event(report, event, &mut ended_repeats),
-                News::Restatement(told) => state.take_restatement(report, told, &mut ended_repeats),
+            self.watch_imports(report, (news, is_history), &mut ended_repeats, |state, news, ended| match news {
+                News::Event(event) => state.take_event(report, event, ended),
+                News::Restatement(told) => state.take_restatement(report, told, ended),
             });
         }
         self.cut_as_of_report(report, events);
         if !ended_repeats.is_empty() || !self.excursions.repeats.is_empty() {
+            let ids = Vec::from_iter(ended_repeats.iter().map(|it| it.0));
             self.review_repeats((depot, &relabels), ended_repeats);
+            ids.into_iter().for_each(|id| self.settle_import(id));
             self.cut_as_of_report(report, events);
         }
         self.take_belated(report, belated);

@@ -5,11 +5,12 @@ use std::ops::Range;
 use tiertrack_query::{Log, Reading, SensorNo, Time};
 
 use super::fixtures::{
-    BACKUP, COLD, DEPOT, RESTORE, START, WARM, demand_promises, hushed, now, plan, play, put_rule, read,
+    BACKUP, COLD, DEPOT, RESTORE, START, WARM, delete_rule, demand_promises, hushed, now, plan, play, put_rule, read,
 };
 use super::listings::{finish_looking_back, put, slow_to_look_back};
 use super::{HOME, calm};
 use crate::action::Action;
+use crate::clock::EPOCH;
 use crate::gap::Gap;
 use crate::hub_disks::DiskFault;
 use crate::plan::Plan;
@@ -155,4 +156,50 @@ fn the_rest_of_a_backlog_is_listed_and_pages_under_a_rule_whose_condition_has_be
     send_backlog(&mut world, (1, 0), start, 100..600);
     assert_eq!(listed_at_rest(&mut world, start), [(60, Some(110)), (60, Some(600)), (300, Some(345))]);
     assert!(paging(&world, start).contains(&300));
+}
+
+/// Restored roots have a cursor from before the sensor, which is past the rule's end in the log and does not say so.
+#[test]
+fn a_rule_that_ended_while_a_depot_had_no_sensors_lists_no_run_of_its_first() {
+    let mut plan = Plan { true_clocks: true, ..plan() };
+    plan.roster.depots[1].sensors.clear();
+    let mut world = hushed(plan);
+    put_rule(&mut world, 5000);
+    demand_promises(&mut world, 5000);
+    delete_rule(&mut world);
+    play(&mut world, &[(Action::AddHub, 10_000), (Action::BackupRoots, 0), (Action::AddSensor { depot: 1 }, 5000)]);
+    stay_warm(&mut world, 10);
+    play(&mut world, &[(Action::RestoreRoots, 40_000)]);
+    assert_eq!(listed_at_rest(&mut world, 0), []);
+}
+
+/// A run of 20 s from before the founding comes as history. Returns how many are imported and how many page, once `finish` has been done.
+fn import(mut world: World, finish: fn(World) -> World) -> (u64, usize) {
+    let old = [(0, WARM), (10, WARM), (20, WARM), (30, COLD)];
+    let old = old.map(|(at, value)| Reading { sensor: 0, time: EPOCH - 100_000 + 1000 * at, value });
+    world.send_as(DEPOT, &old, true).unwrap();
+    read(&mut world, 0, COLD, 1000);
+    play(&mut world, &[(Action::Mend { node: DEPOT }, 0)]);
+    let mut world = finish(world);
+    assert_eq!(listed_at_rest(&mut world, EPOCH), [(-100, Some(-70))]);
+    (world.count_excursions(|it| it.is_imported), paging(&world, EPOCH).len())
+}
+
+#[test]
+fn history_pages_nobody_though_two_versions_of_its_rule_are_in_force() {
+    let mut world = hushed(Plan { true_clocks: true, ..plan() });
+    put_rule(&mut world, 5000);
+    read(&mut world, 0, COLD, 5000);
+    play(&mut world, &[(Action::cut(DEPOT, None), 1000)]);
+    put_rule(&mut world, 8000);
+    assert_eq!(import(world, |it| it), (1, 0));
+}
+
+#[test]
+fn history_pages_nobody_though_its_depot_is_looking_back() {
+    let mut world = slow_to_look_back(plan());
+    read(&mut world, 0, COLD, 5000);
+    play(&mut world, &[(Action::cut(DEPOT, None), 1000)]);
+    put_rule(&mut world, 5000);
+    assert_eq!(import(world, finish_looking_back), (1, 0));
 }

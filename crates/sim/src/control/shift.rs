@@ -86,7 +86,8 @@ impl Shift {
                 "a note has not outlived a restore: {note:?} is listed {times} times"
             );
         }
-        let unexplained = || record.newest_first(None, false).filter(|(_, it)| !it.is_explained && !it.is_withdrawn());
+        let pages = |it: &Excursion| !it.is_explained && !it.is_withdrawn() && !it.is_imported;
+        let unexplained = || record.newest_first(None, false).filter(|it| pages(it.1));
         ensure!(unexplained().all(|(_, it)| it.is_waiting() || it.acknowledged().is_some()), "no note is asked for");
         let waiting = unexplained().filter(|(_, it)| it.is_waiting()).count();
         ensure!(record.unacknowledged() == waiting, "the count of excursions with no note is wrong: not {waiting}");

@@ -123,6 +123,7 @@ impl Judge {
         let extent = it.extent(id);
         ensure!(!it.is_explained, "an explained excursion pages: {text}, {extent:?}, at {now}");
         ensure!(!it.is_withdrawn(), "a withdrawn excursion pages: {text}, {extent:?}, at {now}");
+        ensure!(!it.is_imported, "an imported excursion pages: {text}, {extent:?}, at {now}");
         let is_held = match extent.end {
             None => self.is_held(id, now, state, roster),
             Some(_) => self.last_free((id, extent), now, state, roster).is_none(),
@@ -136,7 +137,7 @@ impl Judge {
     pub fn check_none_is_missed(&self, now: Time, state: &State, roster: &Roster) -> Result<()> {
         let record = state.excursions();
         let all = record.newest_first(None, false);
-        all.filter(|it| !it.1.is_explained && !it.1.is_withdrawn())
+        all.filter(|it| !it.1.is_explained && !it.1.is_withdrawn() && !it.1.is_imported)
             .try_for_each(|it| self.check_is_not_missed(it, now, state, roster))
     }
 

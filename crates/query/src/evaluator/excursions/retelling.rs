@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use super::stretch::Reader;
-use super::{ExcursionEvent, ExcursionFinder, Extremes, RunEnd, Stage, Track};
+use super::{ExcursionEvent, ExcursionFinder, Extremes, RunEnd, Stage, Track, has_mark};
 use crate::evaluator::series::{Changed, Series};
 use crate::{Layout, Log, Relabels, RuleId, SensorNo, Time};
 
@@ -54,30 +54,46 @@ pub fn as_repeatable<K: Ord>(events: Vec<ExcursionEvent>, track: impl Fn(&Excurs
 /// What one track's restatements have touched.
 #[derive(Default)]
 struct Touched {
-    ranges: Vec<Range<Time>>,
-    /// Of the events that they have outdated.
-    outdated: Vec<Range<Time>>,
+    /// By whether the readings were posted as history.
+    parts: [Part; 2],
     is_split: bool,
-    /// The log time of the track's last event, and the newest number that any names.
-    last: (Time, SensorNo),
+    /// The newest number that any event names.
+    sensor: SensorNo,
+}
+
+#[derive(Default)]
+struct Part {
+    ranges: Vec<Range<Time>>,
+    /// Of the events that any restatement has outdated.
+    outdated: Vec<Range<Time>>,
+    /// The log time of the last event, which a mark goes by.
+    at: Time,
+}
+
+impl Touched {
+    fn ranges(&self) -> impl Iterator<Item = &Range<Time>> {
+        self.parts.iter().flat_map(|it| &it.ranges)
+    }
 }
 
 /// An old restatement could bring back a run that a later one has disproved. So this takes them out of events that are
-/// [repeatable](as_repeatable), with whatever they outdate, and returns one for each stretch as it stands after them all.
+/// [repeatable](as_repeatable), with whatever they outdate, and returns one for each stretch as it stands after them all. Those of
+/// history come last, so that they list only what no other reading has.
 pub fn restated_afresh(
     log: &dyn Log,
     (layout, relabels): (&Layout, &Relabels),
     events: &mut Vec<ExcursionEvent>,
     owner: impl Fn(&ExcursionEvent) -> SensorNo,
 ) -> io::Result<Vec<ExcursionEvent>> {
-    let mut tracks = BTreeMap::<(RuleId, SensorNo), Touched>::new();
+    let (mut tracks, is_history) = (BTreeMap::<(RuleId, SensorNo), Touched>::new(), has_mark(events, Stage::History));
     events.reverse();
     events.retain(|event| {
-        let touched = tracks.entry((event.rule, owner(event))).or_default();
-        touched.last = (touched.last.0.max(event.at), touched.last.1.max(event.sensor));
+        let (touched, part) = (tracks.entry((event.rule, owner(event))).or_default(), usize::from(is_history(event)));
+        (touched.parts[part].at, touched.sensor) =
+            (touched.parts[part].at.max(event.at), touched.sensor.max(event.sensor));
         let told = match event.stage {
             Stage::Restated { from, to, is_split } => {
-                touched.ranges.push(from..to);
+                touched.parts[part].ranges.push(from..to);
                 touched.is_split |= is_split;
                 return false;
             }
@@ -86,26 +102,27 @@ pub fn restated_afresh(
             Stage::Ended(end) | Stage::Cut(end) => end - 1..end + 1,
             _ => return true,
         };
-        let is_outdated = touched.ranges.iter().any(|it| it.start < told.end && told.start < it.end);
-        touched.outdated.extend(is_outdated.then_some(told.start..told.start + 1));
+        let is_outdated = touched.ranges().any(|it| it.start < told.end && told.start < it.end);
+        touched.parts[part].outdated.extend(is_outdated.then_some(told.start..told.start + 1));
         !is_outdated
     });
     events.reverse();
-    tracks.retain(|_, it| !it.ranges.is_empty());
+    tracks.retain(|_, it| it.ranges().next().is_some());
     let monitors = if tracks.is_empty() { &[][..] } else { &layout.monitors };
     let (finder, mut restated) = (ExcursionFinder::blank(monitors, relabels, 0), Vec::new());
-    for ((rule, _), Touched { mut ranges, outdated, is_split, last: (at, sensor) }) in tracks {
+    for ((rule, _), Touched { parts, is_split, sensor }) in tracks {
         let mut own = finder.places_in_stay(sensor).into_iter().map(|place| &finder.tracks[place]);
         let Some(track) = own.find(|it| finder.monitors[it.monitor].rule == rule && it.follows(sensor)) else {
             continue;
         };
-        let (track, series) =
-            (Track { logged_as: Some(sensor), ..track.clone() }, Series::new(log, relabels.stay(&sensor), at));
-        ranges.extend(outdated);
-        ranges.sort_by_key(|it| it.start);
-        let changed = Changed::default();
-        restated
-            .extend(Reader::new(&track, &finder.monitors[track.monitor], &series, &changed).ranges(&ranges, is_split)?);
+        let (track, changed) = (Track { logged_as: Some(sensor), ..track.clone() }, Changed::default());
+        let series = Series::new(log, relabels.stay(&sensor), parts[0].at.max(parts[1].at));
+        let reader = Reader::new(&track, &finder.monitors[track.monitor], &series, &changed);
+        for Part { mut ranges, outdated, at } in parts {
+            ranges.extend(outdated);
+            ranges.sort_by_key(|it| it.start);
+            restated.extend(reader.ranges(&ranges, is_split)?.into_iter().map(|it| ExcursionEvent { at, ..it }));
+        }
     }
     Ok(restated)
 }

@@ -4,10 +4,9 @@
 //! Anything else may be another breach, which must page, so it is listed by itself.
 
 use tiertrack_protocol::signing::hash_of;
-use tiertrack_query::{Catalog, ExcursionRule, RuleId, RunEnd};
+use tiertrack_query::{Catalog, ExcursionRule, RuleId};
 
-use super::merging::Run;
-use super::{ExcursionId, ExcursionRecord};
+use super::ExcursionRecord;
 use crate::State;
 
 /// It takes in `unless`, since a run that the old rule explained may have to page under the new one.
@@ -39,29 +38,5 @@ impl State {
         let condition = self.excursions.conditions.get(&id).copied();
         let alike = self.excursions.conditions.iter().filter(|it| *it.0 != id && Some(*it.1) == condition);
         alike.map(|it| *it.0).collect()
-    }
-
-    /// Has the excursion that another version of its rule listed take in a run that has ended. Returns whether there is one.
-    pub(super) fn widen_under_other_version(&mut self, run: Run) -> bool {
-        let (RunEnd::At(end) | RunEnd::After(end), Some(rule)) = (run.end, self.catalog.rules.get(run.id.rule)) else {
-            return false;
-        };
-        let (record, alike) = (&self.excursions, self.rules_like(run.id.rule));
-        let is_its_run = |&id: &ExcursionId| {
-            let ended = record.get(id).map(|it| it.extent(id)).filter(|it| it.end.is_some() && !it.is_cut);
-            ended.is_some_and(|it| match run.end {
-                RunEnd::At(_) => alike.contains(&id.rule) || (it.start, it.end) == (run.id.start, Some(end)),
-                _ => alike.contains(&id.rule) && it.end > Some(end),
-            })
-        };
-        let under = |rule| record.overlapping(Run { id: ExcursionId { rule, ..run.id }, ..run }, run.end.limit());
-        let versions = record.rules.iter().rev().filter(|it| *it.0 != run.id.rule && it.1.name == rule.name);
-        let mut listed = versions.map(|it| Vec::from_iter(under(*it.0).into_iter().filter(is_its_run)));
-        let Some(ids) = listed.find(|ids| !ids.is_empty()) else { return false };
-        // The new values may be those of any number so far, and a former owner must not be shown them.
-        for &id in ids.iter().filter(|_| run.numbers.len() > 1) {
-            self.excursions.amend(id).last_told = run.numbers.last().copied();
-        }
-        self.merge_run(run, &ids)
     }
 }

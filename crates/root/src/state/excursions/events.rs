@@ -45,8 +45,9 @@ impl State {
         let is_retold = is_end && before.looking_back.is_some() && event.at <= before.time;
         let event = ExcursionEvent { extremes: event.extremes.filter(|_| !is_retold), ..event };
         let ExcursionEvent { rule: rule_id, sensor, at, stage, extremes } = event;
-        let Some(rule) = self.catalog.rules.get(rule_id) else { return };
-        if let Stage::Explained { .. } | Stage::ExplainedAtMost { .. } = stage {
+        if self.catalog.rules.get(rule_id).is_none() {
+            return;
+        } else if let Stage::Explained { .. } | Stage::ExplainedAtMost { .. } = stage {
             self.take_lag(report, event, 0);
             return self.take_explanation(report, event, ended_repeats);
         } else if let Stage::Lag(lag) = stage {
@@ -57,10 +58,7 @@ impl State {
             return;
         }
         let id = ExcursionId { start: at, depot, sensor, rule: rule_id };
-        let (numbers, is_news) = (self.run_numbers(&id, relabels), at > before.time);
-        // A look back also tells of runs that came in order, and from any of their readings.
-        let may_be_late = is_news && rule.terms.born <= before.looked_back() && !self.is_as_release_0_4;
-        let held_for = rule.terms.held_for;
+        let numbers = self.run_numbers(&id, relabels);
         let found = match stage {
             Stage::Confirmed(start) => Some((start, RunEnd::Open)),
             Stage::Found { start, end: RunEnd::Open } => {
@@ -96,23 +94,21 @@ impl State {
                 id.rule == rule_id && numbers.contains(&id.sensor) && is_within && !*is_cut
             };
             ended_repeats.extract_if(.., has_part).for_each(|repeat| self.list_unless_repeat(repeat));
-            // Its id is taken if its first reading once began an excursion, and then came to end that one. The two are joined.
-            let is_taken = self
-                .excursions
-                .get(run.id)
-                .is_some_and(|it| !it.is_withdrawn() && it.extent(run.id).ends_by(run.id.start));
-            let start = run.id.start - Time::from(is_taken);
-            let reach = Run { id: ExcursionId { start, ..run.id }, ..run };
-            let overlapped = self.excursions.overlapping(reach, run.end.limit());
+            let overlapped = self.excursions.overlapping(run, run.end.limit());
             let holds = |(_, it): (_, &super::Excursion)| it.is_withdrawn();
             if overlapped.is_empty() && self.excursions.anchored_in(run, run.id.start..run.end.limit()).any(holds) {
-                return self.take_restatement(report, Restatement::of_one_run(event, start, run.end), ended_repeats);
+                return self.take_restatement(
+                    report,
+                    Restatement::of_one_run(event, run.id.start, run.end),
+                    ended_repeats,
+                );
             }
-            self.excursions.cut_around(run, relabels.stay(&sensor));
-            match (self.merge_run(run, &overlapped), run.end.ending()) {
-                (true, _) if may_be_late => self.excursions.note_part(run, &overlapped, held_for),
+            let is_merged = match self.is_as_release_0_5() {
+                true => self.merge_as_release_0_5(report, run, at),
+                false => self.merge_run(run, &overlapped),
+            };
+            match (is_merged, run.end.ending()) {
                 (true, _) => {}
-                _ if may_be_late && self.widen_under_other_version(run) => {}
                 (false, None) => self.list_or_hold(run.id, Repeat::new(run.id.start, run.extremes)),
                 (false, Some((end, is_cut))) => {
                     let repeat = (run.id, Repeat::new(run.id.start, run.extremes), end, is_cut);

@@ -8,53 +8,67 @@ use tiertrack_query::{Extent, News, RunEnd, Stage, Time};
 use super::merging::Run;
 use super::{ExcursionId, Report};
 use crate::State;
+use crate::state::overlaps::EndedRepeat;
 
 impl State {
     /// Has `take` apply some news, and notes what that has done to the excursions of history.
     pub(super) fn watch_imports(
         &mut self,
         report: Report,
-        news: News,
-        is_history: bool,
-        take: impl FnOnce(&mut State, News),
+        (news, is_history): (News, bool),
+        ended: &mut Vec<EndedRepeat>,
+        take: impl FnOnce(&mut State, News, &mut Vec<EndedRepeat>),
     ) {
         let (event, range, starts) = match &news {
-            _ if !is_history && self.excursions.history.is_empty() => return take(self, news),
+            _ if !is_history && self.excursions.history.is_empty() => return take(self, news, ended),
             News::Restatement(it) => {
                 (it.heading, it.range.clone(), it.runs.iter().map(|it| (it.sensor, it.start)).collect())
             }
             News::Event(it) => match (it.stage, it.stage.run()) {
                 (_, Some((start, end))) => (*it, start..end.limit(), vec![(it.sensor, start)]),
                 (Stage::Ended(end) | Stage::Cut(end), _) => (*it, end - 1..end, Vec::new()),
-                _ => return take(self, news),
+                _ => return take(self, news, ended),
             },
         };
         let id = ExcursionId { start: range.start, depot: report.depot, sensor: event.sensor, rule: event.rule };
         let (numbers, broke_at) = (self.run_numbers(&id, report.relabels), self.cursor(id.depot).broke_at);
         let (record, run) =
             (&self.excursions, Run { id, numbers, end: RunEnd::Open, extremes: Default::default(), broke_at });
-        let outline = |it: Extent| (it.start, it.end, it.extremes);
         let near = record.overlapping(run, range.end).into_iter().chain(record.anchored_in(run, range).map(|it| it.0));
-        let (old, mut others): (Vec<_>, Vec<_>) = near.partition(|id| record.history.contains(id));
-        others.retain(|&id| record.get(id).is_some_and(|it| !it.is_withdrawn()));
-        let old = Vec::from_iter(old.into_iter().filter_map(|id| Some((id, outline(record.get(id)?.extent(id))))));
+        let unlisted = ended.iter().map(|it| it.0).filter(|it| it.rule == id.rule && numbers.contains(&it.sensor));
+        let near = near.chain(unlisted).filter_map(|id| Some((id, self.extent_so_far(id, ended)?)));
+        let (old, mut others): (Vec<_>, Vec<_>) = near.partition(|it| record.history.contains(&it.0));
+        others.retain(|it| it.1.withdrawn.is_none() && !it.1.is_cut);
         let new = starts.into_iter().map(|(sensor, start)| ExcursionId { start, sensor, ..id });
-        let new = Vec::from_iter(new.filter(|&id| is_history && record.get(id).is_none()));
-        take(self, news);
-        let joined_to = Vec::from_iter(others.iter().filter_map(|&id| self.excursions.get(id)?.withdrawn?.joined_to));
-        for (id, was) in old {
-            let has_changed = self.excursions.get(id).is_some_and(|it| outline(it.extent(id)) != was);
-            if !is_history && has_changed || joined_to.contains(&(id.rule, id.start)) {
-                self.excursions.history.remove(&id);
-            }
+        let new = Vec::from_iter(new.filter(|&id| is_history && self.extent_so_far(id, ended).is_none()));
+        take(self, news, ended);
+        let outline = |it: Extent| (it.start, it.end, it.extremes);
+        for (id, was) in old.into_iter().map(|it| (it.0, Some(it.1))).chain(new.into_iter().map(|id| (id, None))) {
+            let is_only_history = |it: Extent| {
+                (is_history || was.map(outline) == Some(outline(it)))
+                    && !others.iter().any(|(other, _)| it.overlaps(other.start, other.start + 1))
+            };
+            match self.extent_so_far(id, ended).is_some_and(is_only_history) {
+                true => self.excursions.history.insert(id),
+                false => self.excursions.history.remove(&id),
+            };
             self.review_import(id);
         }
-        for id in new {
-            if self.excursions.get(id).is_some() {
-                self.excursions.history.insert(id);
-                self.review_import(id);
-            }
+    }
+
+    /// A run that another version of its rule may have too is listed only at the end of its report.
+    fn extent_so_far(&self, id: ExcursionId, ended: &[EndedRepeat]) -> Option<Extent> {
+        let unlisted =
+            || ended.iter().find(|it| it.0 == id).map(|&(_, run, end, is_cut)| run.extent(Some((end, is_cut))));
+        self.excursions.get(id).map(|it| it.extent(id)).or_else(unlisted)
+    }
+
+    /// Call for each such run, once it has been listed or found to be a repeat.
+    pub(super) fn settle_import(&mut self, id: ExcursionId) {
+        if self.excursions.history.contains(&id) && self.excursions.get(id).is_none() {
+            self.excursions.history.remove(&id);
         }
+        self.review_import(id);
     }
 
     fn review_import(&mut self, id: ExcursionId) {

@@ -1,10 +1,10 @@
 //! Finds a sensor's excursions, and widens them by a run that is [found](tiertrack_query::Stage::Found). [`Extent::merge_into`] says how.
 //!
-//! Looking back finds runs so. Releases up to 0.5.0 told of late readings in the same way, and their roots' logs are applied again.
+//! Looking back finds runs so.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_query::{Catalog, DepotId, Extent, Extremes, Millis, RuleId, RunEnd, SensorNo, Shared, Time};
+use tiertrack_query::{Catalog, DepotId, Extent, Extremes, RuleId, RunEnd, SensorNo, Shared, Time};
 
 use super::{Excursion, ExcursionId, ExcursionRecord};
 use crate::State;
@@ -101,25 +101,6 @@ impl ExcursionRecord {
             earlier.take_while(goes_on).chain(later.take_while(goes_on))
         };
         run.numbers.iter().flat_map(of_number).filter(|it| it.2).map(|it| it.0).collect()
-    }
-
-    /// An excursion that has ended under other labels, which the rule reads, is cut by a run that turns up within it.
-    pub(super) fn cut_around(&mut self, run: Run, stay: &[SensorNo]) {
-        let numbers = Vec::from_iter(stay.iter().copied().filter(|no| !run.numbers.contains(no)));
-        for id in self.overlapping(Run { numbers: &numbers, ..run }, run.end.limit()) {
-            let excursion = self.amend(id);
-            excursion.is_cut = excursion.end.is_some();
-        }
-    }
-
-    /// Call once a run has been merged. It may be a later part of an open excursion, and be dated after whatever will cut that.
-    pub(super) fn note_part(&mut self, run: Run, overlapped: &[ExcursionId], held_for: Millis) {
-        for &id in overlapped {
-            if self.get(id).is_some_and(|it| it.end.is_none() && it.start(id) < run.id.start) {
-                let it = self.amend(id);
-                it.reaches_to = it.reaches_to.max(Some(run.id.start + held_for));
-            }
-        }
     }
 
     /// The excursions of a sensor whose starts have been moved to that of `id`, under whichever rules.

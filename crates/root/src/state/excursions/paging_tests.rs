@@ -9,7 +9,9 @@ use tiertrack_protocol::notes::{DepotNote, Sight};
 use tiertrack_protocol::relay::Outcome;
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::{Selector, Tuning};
-use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText, RunEnd, Stage, UnlessText};
+use tiertrack_query::{
+    Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText, RunEnd, RunProof, Stage, UnlessText,
+};
 
 use super::*;
 use crate::{Change, Command, Delivered, LeaderClock, Notice};
@@ -462,15 +464,16 @@ fn readings_that_refute_an_explanation_page_though_its_rule_has_been_edited() {
 fn a_late_reading_widens_an_excursion_though_its_rule_was_reworded_as_well_as_given_another_for() {
     let (old, new) = ("value > 8", "(value>8)");
     for edits in [[(new, "5s"), (new, "6s")], [(old, "6s"), (new, "6s")], [(old, "5s"), (new, "6s")]] {
-        let found = |rule, second, start| ExcursionEvent {
-            rule,
-            ..event(second, Stage::Found { start: at(start), end: RunEnd::At(at(60)) })
+        let restated = |rule, second, start| {
+            let run = Stage::Run { start: at(start), end: RunEnd::At(at(60)), proof: RunProof::Sure };
+            [Stage::Restated { from: at(30), to: at(61), is_split: false }, run]
+                .map(|it| ExcursionEvent { rule, ..event(second, it) })
         };
         let mut state = founded();
         edit(&mut state, 1, old, "5s");
-        report(&mut state, 0, 70, &[found(1, 65, 40)]);
+        report(&mut state, 0, 70, &restated(1, 65, 40));
         edits.into_iter().zip([80, 90]).for_each(|((when, held_for), second)| edit(&mut state, second, when, held_for));
-        report(&mut state, 0, 110, &[found(2, 105, 35)]);
+        report(&mut state, 0, 110, &restated(2, 105, 35));
         let starts = state.excursions.newest_first(None, false).map(|(id, it)| it.start(id));
         assert_eq!(Vec::from_iter(starts), [at(35)], "{edits:?}");
     }
