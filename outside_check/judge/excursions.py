@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import Counter
 
 from ..fleet import LIMIT
 from ..record import Json
@@ -61,16 +62,17 @@ def _judge_true_runs(facts: Facts, verdict: Verdict) -> None:
         is_warm = any(reading.time == excursion["start"] and reading.value > LIMIT for reading in stay)
         verdict.check(Promise.TRUE_RUNS, is_warm, excursion)
 
-    for run in (run for run in runs if run.sensor in facts.moves):
-        uncut = [excursion for excursion in _overlapping(run, excursions) if not excursion["cut"]]
-        verdict.check(Promise.TRUE_RUNS, len(uncut) <= 1, run, uncut)
-
     def outline(run: Run) -> tuple[object, ...]:
         """Extremes are exact only once a run has ended."""
         return run if run.end else run[:4]
 
-    for sensor, _ in facts.stays:
-        if sensor not in facts.moves:
-            listed = {outline(Run(*(e[key] for key in Run._fields))) for e in excursions if e["sensor"] == sensor}
-            true = {outline(run) for run in runs if run.sensor == sensor}
-            verdict.check(Promise.TRUE_RUNS, listed == true, "listed", listed - true, "true", true - listed)
+    def as_run(excursion: Json) -> Run:
+        """No reading ends the run that a move cuts."""
+        run = Run(*(excursion[key] for key in Run._fields))
+        has_left = run.sensor in facts.moves and run.depot != facts.moves[run.sensor].depot
+        return run._replace(end=None) if has_left and excursion["cut"] else run
+
+    for sensor in {sensor for sensor, _ in facts.stays}:
+        listed = Counter(outline(as_run(e)) for e in excursions if e["sensor"] == sensor)
+        true = Counter(outline(run) for run in runs if run.sensor == sensor)
+        verdict.check(Promise.TRUE_RUNS, listed == true, "listed", listed - true, "true", true - listed)
