@@ -56,6 +56,7 @@ const CLOCK_ERRORS: [Ms; 9] = [-86_400_000, -3_600_000, -90_000, -5000, -1500, 1
 /// The same for one that must raise the alarm.
 const LASTING_CLOCK_ERRORS: [Ms; 4] = [-3_600_000, -8000, 8000, 90_000];
 const YEAR: Ms = 365 * 86_400_000;
+const ROOT_REBUILDS_WITHIN: Duration = Duration::from_secs(30);
 /// The root that is given the backup. The others join it.
 const FIRST_ROOT: Target = Target::Root(0);
 
@@ -285,11 +286,28 @@ impl Injector<'_> {
         block_in_place(|| self.network.copy_disk(node))
     }
 
+    /// The plan leaves a root time to rebuild before the next loses its disk. A busy machine can use that up, and two lost disks are more
+    /// than the promises allow for. The wait is bounded, since roots whose clocks disagree are not ready either.
+    async fn await_other_roots(&self, node: usize) {
+        let nodes = &self.network.nodes;
+        let all_ready = async {
+            for other in nodes.of(Role::Root).filter(|it| it.name != nodes.nodes[node].name) {
+                while nodes.api(other).1.get("/-/ready").await.is_err() {
+                    tokio::time::sleep(Duration::from_millis(200)).await;
+                }
+            }
+        };
+        let _ = tokio::time::timeout(ROOT_REBUILDS_WITHIN, all_ready).await;
+    }
+
     async fn begin(&self, schedule: &[Planned], id: usize, node: usize, books: &mut Books) -> Result<Active> {
         let Planned { target, fault, ref during } = schedule[id];
         let mut active = Active { node, process: proof::running(self.network.pid(node)), ..Active::default() };
         let (nodes, mut dice, mut detail) = (&self.network.nodes, self.plan.dice(Dice::Steps, id), String::new());
         let (Node { name, data, .. }, resends) = (&nodes.nodes[node], self.plan.variant == Some(Variant::Resend));
+        if nodes.nodes[node].role == Role::Root && matches!(fault, Fault::Wipe | Fault::OldCopy | Fault::Damage) {
+            self.await_other_roots(node).await;
+        }
         match fault {
             Fault::Clock | Fault::WrongYear => {
                 // A machine whose clock has no battery boots in the first minutes of 1970.
