@@ -18,6 +18,16 @@ It asked only its own copy and the depot, which had just been rebuilt from total
 The first fix had the hub ask the others itself. That took 5 s for each piece, and passed 23 of 24 timings: a hub may read only what it has itself sent to a watcher, and a depot may read all of its own.
 So the depot fetches a gap before it calls it gone, if hubs may still have it and its disk has room. With a retention of under a week, that can cost a restore up to a week of log on the link.
 
+## Two seeds had been fixed in passing (5013415, 5000551)
+Both passed, which shows nothing, since they had been drawn anew. So each was shrunk and traced with the simulator of 0.5.0, and its plan was then played with the likely fix taken out.
+
+| Seed | Cause | Without the fix | With it |
+|---|---|---|---|
+| 5013415, the archive lacks a reading | That of 5005573. A clone that had been rebuilt from totals called 5 s of log gone, without asking a hub | Fails | Passes in 150 timings |
+| 5000551, a reading is pending for good | Under a limit of 0.6%, one small message went up in 75 s. Notes took most of those turns, and the parcel was turned away for 20 minutes. They now have [their own pace](notes-judged-once.md#a-notes-way-up) | Fails in 24 timings of 24, and so in 3 | Passes in 200 |
+
+A parcel still shares those turns with comparisons of lists, and took two minutes in that plan.
+
 ## `pending accept` looked nowhere
 The order counted readings that a hub's copy of the absent depot could have answered for. Now the roots park that depot and impose its release, so the ordinary check goes to a hub. What the depot logged since is passed on when it returns.
 The answer to the order waits up to 4.5 s for those checks, and says how many readings nobody could check. To impose the release at once would have orphaned the absent depot's hub, which is often the asking depot's too.

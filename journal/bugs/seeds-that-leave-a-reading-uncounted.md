@@ -1,6 +1,6 @@
 # Seeds that leave a reading uncounted or unarchived
 
-They are [open](../../docs/known-issues/lost-or-doubled/some-seeds-leave-a-reading-uncounted-for-causes-that-have-not-been-traced.md). None has been traced, so the judge may be at fault, and no fix has been tried.
+All have since been [traced and fixed](../small-causes.md). At the time none had been traced, so the judge might have been at fault.
 
 **Found by** [the last sweep for 0.5](../runs/seeds-of-0.5.md#the-last-sweep). Four were shrunk, and these faults are among what was left:
 
