@@ -35,10 +35,12 @@ class Phase:
     finished: dict[int, Sighting] = field(default_factory=dict)
     turned_stale: set[int] = field(default_factory=set)
     moves: int = 0
+    fleet: int = 0
     # Readings are taken to be logged evenly, so each step of coverage adds one to a range of lags. These are the edges.
     lag_edges: Counter[int] = field(default_factory=Counter)
 
     def strike(self, network: Network, latest: list[Sighting]) -> None:
+        self.fleet = max(seen.fleet for seen in latest)
         for depot, seen in zip(network.depots, latest, strict=True):
             hub = depot.home if self.until == "home" or seen.hub == NO_HUB else network.hubs[seen.hub]
             if {"all", hub, depot.host} & set(self.struck):
@@ -56,7 +58,7 @@ class Phase:
             has_finished = {
                 "current": not depot.is_prompt or seen.at - seen.covered_to <= CURRENT,
                 "home": network.hubs[seen.hub] == depot.home,
-                "fleet": seen.fleet > before.fleet,
+                "fleet": seen.fleet > self.fleet,
             }
             if has_finished.get(self.until):
                 self.finished[seen.depot] = seen
@@ -84,6 +86,10 @@ def play(network: Network, phases: list[Phase], sightings: Iterator[Sighting]) -
             if seen.at <= phase.end:
                 phase.see(network, latest[seen.depot], seen)
         latest[seen.depot] = seen
+
+
+def print_row(*cells: object) -> None:
+    print("|", " | ".join(map(str, cells)), "|")
 
 
 def between(lines: list[Any], begin: float, end: float) -> list[Any]:
@@ -138,11 +144,11 @@ def print_split(meters: dict[str, list[Any]], begin: int, end: float) -> None:
         times = [total[it] for it in ("user", "kernel", "disk", "stolen", "idle")]
         if sum(times):
             rates = (f"{total[it] / span:.0f}" for it in ("received", "sent", "written"))
-            print("", host, *(f"{it / sum(times):.0%}" for it in times), *rates, "", sep=" | ")
+            print_row(host, *(f"{it / sum(times):.0%}" for it in times), *rates)
     cores = {key: [sum(column) / span for column in zip(*lines, strict=True)] for key, lines in threads.items()}
     print("\n| Thread | Computing | Kernel | Awaiting a core | Disk | Node's MB |\n" + "|---" * 6 + "|")
     for (node, thread), figures in sorted(cores.items(), key=lambda it: -sum(it[1]))[: 6 * BUSIEST]:
-        print("", f"{node} {thread}", *(f"{it:.2f}" for it in figures), resident[node], "", sep=" | ")
+        print_row(f"{node} {thread}", *(f"{it:.2f}" for it in figures), resident[node])
 
 
 def print_table(network: Network, phases_file: Path, gathered: Path) -> None:
@@ -162,9 +168,7 @@ def print_table(network: Network, phases_file: Path, gathered: Path) -> None:
     for phase in phases:
         times = (marks(ranked) if (ranked := phase.ranked(network, kind)) else "" for kind in (True, False))
         stale = f"{len(phase.turned_stale & phase.depots)} struck, {len(phase.turned_stale - phase.depots)} others"
-        print(
-            "", phase.name, *times, f"{phase.lag(0.5):.2f} / {phase.lag(0.99):.2f}", stale, phase.moves, "", sep=" | "
-        )
+        print_row(phase.name, *times, f"{phase.lag(0.5):.2f} / {phase.lag(0.99):.2f}", stale, phase.moves)
     print("\nCoverage went back", sum(frame["went_back"] for frame in frames), "times.")
 
     for phase in phases:
