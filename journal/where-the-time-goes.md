@@ -2,7 +2,7 @@
 
 **No machine is full, and next to no time goes on sending or on disks. The fleet waits for single threads, and then for the moves that their delays cause.**
 A hub that misses one report loses its depots. Each move costs the root and two hubs more work, and more of the traffic limit, which delays other hubs.
-So every fault took several times its limit, and after a third of the depots had been away for two minutes the fleet needed eight more to be nearly calm. No answer that we checked was wrong.
+So every fault took several times its limit, and after a third of the depots had been away for two minutes the fleet needed eight more, and another leader, to be nearly calm. The machines were shared, which added to all of it. No answer that we checked was wrong.
 [The bottlenecks](#the-bottlenecks-in-order) are at the end.
 
 **The question for many machines.** With the vault in the path of every command, at the full size and at peak: how long does each phase of the main job take beside its limit,
@@ -24,21 +24,21 @@ Depots' links had a round trip of 135 to 165 ms and lost 1% each way. Hubs were 
 
 Times are seconds, and are of the 5,000 depots on the 10 s rule. One has finished when it is not stale, and is covered past the event and to within 3 s.
 The split is of the machine that the phase waited for, up to the 90%, in percent of its cores: **c**omputing, in the **k**ernel, on **d**isk, **s**tolen and **i**dle. Sending is a part of the kernel's.
-In profiles it was at most 5% of any thread of a root or a hub, and under 1% of a hub's main thread. The disk was at most 10% of any. A thread's figure is in cores.
+In profiles it was at most 5% of any thread of a root or a hub, and under 1% of a hub's main thread. The disk was at most 10% of any. One machine of depots had a stalled disk for minutes, which kept up to 250 stores stale. A thread's figure is in cores.
 
 | Phase | Before | Half / 90% / last | Limit, and how it is counted | Split, c/k/d/s/i | What was waited for | Why the last were last |
 |---|---|---|---|---|---|---|
 | Founding | | 94 / 94 / 95, of 3 roots. 63 in the first run | **15:** the leader's 116 core-seconds, on 8 cores | Leader 20/7/0/15/57. Followers 6/3/0/5/87 | One thread reads and checks the fleet for 56 s (30 in the first run). Then it is compiled, sent, and compiled again | Followers can do nothing until the leader has |
-| Start, from each machine's own | | 16 / 32 / 73 | **16:** a machine's depots were started over 15 s, and each needs 4 round trips and 3 commits | Leader 28/10/0/23/39. Depots 16/18/2/12/52 | The leader's `api` threads, 1.9. Events of 53 MB list sensors that have yet to read | The machines that began last. 8 turned stale, in 1,591 moves |
+| Start, from each machine's own | | 16 / 32 / 73 | **16:** a machine's depots were started over 15 s, and each needs 4 round trips and 3 commits | Leader 28/10/0/23/39. Depots 16/18/2/12/52 | The leader's `api` threads, 1.9. Events of 53 MB list sensors that have yet to read | Not traced. 8 turned stale, in 1,591 moves |
 | Calm: lag, typical / slowest 1% | | **1.74 / 3.05** in the best 40 s. 1.80 / 4.8 in the first minute | **1.2 / 2.5:** half a beat, or a whole one and a lost packet, and then the links, a commit and a frame | h001 13/4/0/4/80. Leader 18/8/0/13/61 | The beat, and then the hub's slowest depot and its sums: a report arrives 0.5 s old from a small hub, and 1.0 s from the three largest | Moves, with no fault: 110 in those 40 s, and 1,476 in the first minute |
 | The largest hub is killed | 284 were stale 3 s earlier | **3.0 / 7.2 / 13.8,** of 469. Clinics 20 / 32 / 32 | **0.7:** a round trip, three commits and a lost packet | Leader 28/5/0/1/66. Other hubs 12/7/1/9/72 | It was down in 0.2 s. 37 hubs then asked for adoptions, 51 times in 2 s. The leader's `consensus` 0.96, and `api` 1.2 | 41 of the last 47 went to two hubs on one machine, which had a quarter stolen. One asked three times in 7 s, while 30% busy. 69 of its depots turned stale, and 352 others |
-| It returns: at home | Calm | 23 / 31 / 47. Clinics 52 / 205 / over 237 | **17:** 15 s of being well, a beat and a move | h001 10/5/0/1/85 | Those 15 s, and then the pace of calls home. Its main thread 0.36 | Single depots. **Nobody turned stale** in the first minute |
+| It returns: at home | Its death, 42 s earlier | 23 / 31 / 47. Clinics 52 / 205 / over 237 | **17:** 15 s of being well, a beat and a move | h001 10/5/0/1/85 | Those 15 s, and then the pace of calls home. Its main thread 0.36 | Single depots. **Nobody turned stale** in the first minute |
 | The leader is killed | Calm | **1.7 / 2.9 / 3.3** | **0.9** of silence before an election | New leader 16/7/0/18/59 | It led after 0.75 s. Then each hub's sync and its next report | Whole hubs: 351 of the last 500 were h001's. None turned stale |
 | A root restarts, until it answers | Nearly calm | **39,** and 39 again later | **11:** its 86 core-seconds, on 8 cores | 26/4/0/1/70 | 3 s to read, 8 s to compile on every core, 4 s to join, and **24 s in which one thread applies the log** | It gains on the others only threefold |
 | A third return after 2 minutes | Calm | **14 / 28 / 94,** of 1,669. Clinics 5.5 / 14 / 90 | **2.7:** 0.33 MB of cursors and open values, at the 124 kB/s that are spare | Leader 24/4/0/2/70. h001 12/7/0/36/44 | Credit: 46 hubs were throttled, and ingress stayed at 125 kB/s. Even small hubs' stores took 11 s to be covered at all | 137 of the last 167 were h001's, whose main thread had 0.58 with a third stolen. **1,680 others turned stale** |
 | A query is added | 15 stale, and 15 moves a second | Answered in 2.2. Covers **7.6 / 14 / 60** | **1.4:** 0.4 s at the root, a round trip, and 0.3 ms for each of h001's depots | h001 13/4/0/3/80. Leader 38/6/0/1/55 | **h001's main thread was full for 9 s,** 57% of it coding welcomes. 47 hubs were throttled | Not traced. **1,506 turned stale** in 14 s, among them 474 of h001's 477 |
-| 29 stores start after a power cut, on 4 cores | Churning | 18 / 33 / 36 | **3:** 0.3 core-seconds each, and the links | 86/10/0/2/2 | Their own cores: 157 core-seconds for 32 stores, each with 21 minutes of log | More work. Seven that we metered took 1.3 to 2.1 core-seconds, and **one took 19** |
-| 1,000 sensors are relabelled | 757 stale in 30 s | Answered in **12.3.** In force **26 / 36 / over 86** | **1.4:** 3.5 ms to compile each of 1,000 stores, on 8 cores, and then as for a query | Leader 23/7/0/38/32. h001 11/4/0/3/82 | The leader compiles twice, to rehearse and to apply. **No root spoke for 4.4 s,** and five hubs were then called down. 69 were throttled | 345 of the last 500 were h002's, which was called down twice. **4,019 turned stale** |
+| 29 stores start after a power cut, on 4 cores | Churning | 18 / 33 / 36, with 3 that had started alone | **3:** 0.3 core-seconds each, and the links | 86/10/0/2/2 | Their own cores: 157 core-seconds for 32 stores, each with 21 minutes of log | More work. Seven that we metered took 1.3 to 2.1 core-seconds, and **one took 19** |
+| 1,000 sensors are relabelled | 757 stale in 30 s | Answered in **12.3.** In force **26 / 36 / over 86** | **1.4:** 3.5 ms to compile each of 1,000 stores, on 8 cores, and then as for a query | Leader 23/7/0/38/32. h001 11/4/0/3/82 | The leader compiles twice, to rehearse and to apply. **No root spoke for 4.4 s,** and five hubs were called down 15 s later. 69 were throttled | 345 of the last 500 were h002's, which was called down twice. **4,019 turned stale** |
 | 200 screens and 5,000 views open in 10 s | Churning | The 200 lasted, with silences of up to 3 s. **2 of the views lasted** | No work at all is needed for a view whose depot has not changed | Roots 17/6/0/24/54 | Not traced. 3,449 views got 503, 430 got no reply, and 1,119 were ended | |
 | Twice the peak | Churning | Lag 6.6 / 45. **4,627 turned stale** | Ingress would be about 120 kB/s of the 200 | Leader 16/7/0/40/37. Depots 43/22/3/11/21 | 61 hubs were throttled, at only 97 kB/s. The second load began with one late reading from every sensor | With no load at all, 47 were still stale after a minute |
 
@@ -47,7 +47,7 @@ The limits keep today's cost for each item where that is known, and spread it ov
 | When calm | Measured |
 |---|---|
 | Ingress, by the root's estimate | 59 to 62 kB/s, which is 1.5% of 16 bytes for each reading. 89 kB/s with 25 moves a second, and never over 144 |
-| The leader | 1.7 cores and 3.5 GB, with one stream and a look at some depots each second. `api` 0.84, `consensus` 0.61, main 0.27 |
+| The leader | 1.6 cores and 3.5 GB, with one stream and a look at some depots each second. `api` 0.84, `consensus` 0.61, main 0.15 |
 | ... `api` | 24% codes messages to hubs, 17% of it syncs. 20% builds frames, 15% judges alarms, and 10% finds silent sensors |
 | ... `consensus` | 40% applies commands, and 17% is in the allocator |
 | h001 | 1.2 cores and 1.4 GB. **Main 0.36,** which is 1.5 ms for each store's report. Its workers 0.69, or 2.9 ms more |
@@ -62,7 +62,7 @@ The limits keep today's cost for each item where that is known, and spread it ov
 | A state | 34 MB at founding, 48 to 54 MB later, and 71 MB in the outage. One is written about every 70 s, and not every 120 |
 | Writes | **41 to 46 a second,** where [the documents](../docs/vault.md#what-it-costs) allow for 10. That is 110 million a month |
 | Bytes | 0.3 to 0.55 MB/s of log and 0.6 to 1.3 MB/s of states: 2.4 to 4.5 TB a month. That is 15 to 20 times the ingress |
-| The longest wait for new coverage, in the 10 s around a state | 0.21 to 0.51 s for 15 states, against 0.20 to 0.45 s at other times. Later, while the leader's cores were stolen, both reached 1.1 s. Two more overlapped the leader's death |
+| The longest wait for new coverage, in the 10 s around a state | 0.21 to 0.51 s for 16 states, against 0.20 to 0.45 s at other times. Later, while the leader's cores were stolen, both reached 1.1 s. Two more overlapped the leader's death |
 
 ## What was checked
 
@@ -86,8 +86,9 @@ Stopping the merge did not bring calm back.
 
 ## Wrong guesses
 
-- **That stolen cores explain the moves.** They start some. But in the second run, a hub's machine lost over 20 of its own depots in 2% of the 10 s spells with little stolen, and in only 7% of the others. With the feeders paused for 35 s, the moves went on.
-- **That roots write 30 MB a second.** A process's own count has all of each large page that it touches. The disk's count is 5 to 9 MB/s, most of it snapshots of about 230 MB. The meter now reads the disk's.
+- **That the hubs' stolen cores explain the moves.** They start some. But in the second run, a hub's machine lost over 20 of its own depots in 2% of the 10 s spells with little stolen, and in only 7% of the others. With the feeders paused for 35 s, the moves went on.
+  The leader's may matter more. A third of its cores were stolen during most of the churn after the outage, and that ebbed two minutes after we killed it, and a root on a quiet host led. So we cannot say how long it would last on true machines.
+- **That roots write 30 MB a second.** A process's own count has all of each large page that it touches. The disk's count is 5 to 9 MB/s, in bursts of 100 to 250 MB that we take to be snapshots. The meter now reads the disk's.
 - **That a store's restart is always costly.** It was 7 core-seconds on average under 0.5.0, and is 5 here, but that is a few stores' doing.
 
 ## The bottlenecks, in order
@@ -95,11 +96,11 @@ Stopping the merge did not bring calm back.
 1. **Moves feed themselves.** A depot is overdue after 3.3 s, so one late report sheds a whole hub, and 15 s later it all comes home. After the outage there were 50 to 70 moves a second for six minutes, with no fault. Ingress doubled, from 60 to 127 kB/s,
    which throttled 43 hubs and so made more reports late. Every later row of the table pays for this.
 2. **An edit welcomes every depot again, on its hub's one thread.** h001's was full for 9 s, with seven cores idle, and half of that was `depot_config::code`. A query made 1,506 depots stale.
-3. **A change of fleet stops the root.** Compiling took the leader 7.8 core-seconds to rehearse and 4.8 more to apply, and no root spoke for 4.4 s. Hubs were then called down for a silence that was the root's. 4,019 depots turned stale.
-4. **History travels with the cursor.** After only two minutes away, a store of a small hub took 11 s to be covered, where a clinic took 5.5. Ingress stayed at its ceiling, and 1,680 bystanders turned stale. One late reading from each sensor made nine depots in ten stale.
+3. **A change of fleet stops the root.** Compiling took the leader 7.8 core-seconds to rehearse and 4.8 more to apply, and no root spoke for 4.4 s. Fifteen seconds later, five hubs were called down as silent. 4,019 depots turned stale.
+4. **History travels with the cursor.** After only two minutes away, a store of a small hub took 11 s to be covered, where a clinic took 5.5. Ingress stayed near the 65% at which work that can wait is held back, and 1,680 bystanders turned stale. A second load, which began with a late reading from each sensor, made nine stores in ten stale.
 5. **A large hub's cost for each beat.** h001 spends 4.4 ms on each report, against a floor of 0.3. Most of it is sums, ceilings and allowances, which are worked out afresh at each beat. That adds 0.5 s to lag, and leaves a large hub little slack before bottleneck 1.
-6. **A hub's death takes 37 hubs and over 50 adoptions.** The leader's applying thread was 63% busy, with 19% in `allowance::review`, and half of `api` coded configs and syncs. Half the stores needed 3.0 s, against 0.7.
+6. **A hub's death takes 37 hubs and over 50 adoptions.** The leader's applying thread was about 60% busy, with a third of that in `allowance::review`, and half of `api` coded configs and syncs. Half the stores needed 3.0 s, against 0.7.
 7. **One thread applies the log.** It is a quarter busy when calm, and 55% in a return. So a restarted root needs 24 s to catch up, after 8 s of compiling what it had compiled before.
 8. **Views of depots do not hold.** Two of 5,000 lasted 40 s. The cause is not known. Try it on one machine first.
 9. **Some stores replay their log again and again as they start.** In a profile of three, 93% of the time was in `list_excursions`, nearly all of it decoding for `replay_stays`. One of them took 19 core-seconds, and was not ready for as long.
-10. **Founding** reads its files on one thread for half of its time, and **the vault** takes four times the writes that it should. Neither delays an answer.
+10. **Founding** reads its files on one thread for half of its time, and **the vault** takes four times the writes that it should. Neither makes a depot stale.
