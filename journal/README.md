@@ -101,6 +101,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Stamps in the log](stamps-in-the-log.md)
 - [The inbox is a branch](the-inbox-is-a-branch.md)
 - [Messages in the simulator](messages-in-the-simulator.md)
+- [Twins](twins.md)
 - [Depots sign what hubs keep](signed-copies.md)
 
 **Roots and their disks**
@@ -340,6 +341,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [A review of upgrades and going back](runs/review-of-going-back.md), and [one of its fixes](runs/review-of-editions.md)
 - [A second reading of the redraw, the single build and the checker's one history](runs/review-of-the-redraw.md)
 - [A second reading of the limits, closed issues and changed tests of 0.6](runs/review-of-the-redesigns-of-0.6.md)
+- [Messages through moves and crashes, with a real Mosquitto](runs/messages-through-moves-and-crashes.md)
 - [The first seeds after the redesigns of 0.6](runs/first-seeds-of-0.6.md)
 
 ## Terms

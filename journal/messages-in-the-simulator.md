@@ -19,9 +19,9 @@ The daemon's sockets and subscriptions are not in it. Tests with Mosquitto cover
 |---|---|---|
 | The 243 histories of four changes | A cut-off depot remembered the times that it had given to a retired sensor's rejected readings, and dated its kept ones after those | Fixed |
 | The first 100 seeds | A frame counted twice if its mapping changed between its hearings, or if the first had been pending | Fixed |
-| The same | A kept repeat is not checked if its sensor has moved on | [Open](../docs/known-issues/lost-or-doubled/a-kept-repeat-counts-again-if-its-sensor-is-moved-twice.md), and excused in seeds |
+| The same | A kept repeat is not checked if its sensor has moved on | Open then, and [fixed since](bugs/messages-through-two-moves-or-two-disks.md), and excused in seeds |
 | The next 600 | A reading from after its sensor's retirement was checked at the old depot for ever, and not listed as waiting for an operator | Fixed |
-| The same | A clone and its depot give one millisecond to two messages, or read one frame by two mappings | [Open](../docs/known-issues/lost-or-doubled/two-disks-of-one-depot-can-lose-or-double-a-message.md). An offered reading with a key would have to be dated anew at a conflict |
+| The same | A clone and its depot give one millisecond to two messages, or read one frame by two mappings | Open then, and [fixed since](bugs/messages-through-two-moves-or-two-disks.md). An offered reading with a key would have to be dated anew at a conflict |
 
 Of the first 700 seeds, three fail: those two, and 284. In that, a cut-off depot is displaced by a clone after a sensor's retirement, and readings from before the retirement do not count.
 The depot ends with 59 pending, so they probably wait as `retired`. That has not been traced.

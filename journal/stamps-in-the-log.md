@@ -36,4 +36,5 @@ Stamps have a batch of their own, since a copy may end inside a batch. That is a
 [The limits](../docs/known-issues/limits.md#gateways-and-brokers). A hub that answers for a depot searches only the hour before a key's repeat.
 
 A reading that waits for that search is pending like any other, so it counts under the labels of the moment at which it is judged. One that was kept for a stay which has since ended does not wait, and so
-[can count again](../docs/known-issues/lost-or-doubled/a-kept-repeat-counts-again-if-its-sensor-is-moved-twice.md). To pass it on would give every such reading to the next owner. A fix must check it by that stay's own earlier depots, and hold back the release until then.
+could count again. To pass it on would give every such reading to the next owner. A fix must check it by that stay's own earlier depots, and hold back the release until then.
+[That has since been done](bugs/messages-through-two-moves-or-two-disks.md), and replaces this paragraph. [Twins](twins.md) added two facts to a broker's stamps.

@@ -10,7 +10,7 @@
 
 **Cost.** Such a broker queues all its traffic for the depot, even if it makes no copies. Any mapping whose topic begins with `+` overlaps `readings/#`, and so has that effect.
 
-**What is left** is [open](../../docs/known-issues/lost-or-doubled/copies-can-count-twice-at-a-broker-that-lacks-mqtt-5.md) ([a review](../runs/review-of-the-redesigns-of-0.6.md#limits) refused it as a limit), which now raises `rejecting`. One session cannot tell copies from pulses. A session for each filter could,
+**What is left** was open, until [twins](../twins.md) replaced this paragraph ([a review](../runs/review-of-the-redesigns-of-0.6.md#limits) refused it as a limit), which now raises `rejecting`. One session cannot tell copies from pulses. A session for each filter could,
 but needs more client names at a broker that has just refused a filter, and loses the order of a sensor's messages between them.
 
 **Tests.** `filters_that_only_one_for_all_topics_can_join_are_joined_at_a_broker_without_mqtt_5` and `what_may_be_copies_without_ids_raise_an_alarm`.

@@ -19,7 +19,7 @@ The old depot takes such messages until `moved_at`, and the new one [has kept th
 
 **Cost.** `mqtt-fleet` lists those sensors, and is written when one begins or ceases to send times.
 
-**What is left** is [open](../../docs/known-issues/lost-or-doubled/a-message-without-a-time-can-count-twice-while-its-sensor-moves.md) ([a review](../runs/review-of-the-redesigns-of-0.6.md#limits) refused it as a limit). A message that waited in one depot's queue has no age, and at a broker that is not shared it is the only copy.
+**What is left** was open, until [twins](../twins.md) replaced this paragraph ([a review](../runs/review-of-the-redesigns-of-0.6.md#limits) refused it as a limit). A message that waited in one depot's queue has no age, and at a broker that is not shared it is the only copy.
 One whose two dates lie on either side of `moved_at` counts at each with no question asked. The new depot could keep its first half second as pending and ask, but that holds a door's change for as long as the old one is away.
 The other way was tried: the old depot passed on its last half second, and the new one looked for twins among its pending readings too. In the simulator 15 messages count as 16 without that.
 With it they counted as 14, 15 or 16, by their timing, for causes that were not traced. It was left out.

@@ -19,8 +19,8 @@ A limit needs two runs that leave every node with the same bytes, the safe resul
 | A reused packet id | Agreed | A marker only moves the doubt. The first such drop is silent |
 | A changed value after a crash or a reuse | Agreed | It is the same doubt. Only the simulator's excuses stand for a test |
 | A first series that never reached the roots | Agreed | The claim never left its disk, and raises an alarm when it turns up |
-| Copies without MQTT 5 | **Refused** | The bytes are the same only because the depot puts both filters in one session. [Its own entry](../bugs/first-copies-counted-twice-without-mqtt-5.md) says that a session for each could tell. That has costs, which makes it a trade-off. It is [open again](../../docs/known-issues/lost-or-doubled/copies-can-count-twice-at-a-broker-that-lacks-mqtt-5.md) |
-| A message that waits for a sensor's new depot | **Refused** | As written the runs differ: a shared broker would hand over both messages. They match only if the second has a broker for each depot. Which it is could be kept, by a setting or by a marker that the old depot publishes at its release. Nor is a silent double count safe, since the new depot knows that it was away and could keep such readings pending. It is [open again](../../docs/known-issues/lost-or-doubled/a-message-without-a-time-can-count-twice-while-its-sensor-moves.md) |
+| Copies without MQTT 5 | **Refused** | The bytes are the same only because the depot puts both filters in one session. [Its own entry](../bugs/first-copies-counted-twice-without-mqtt-5.md) says that a session for each could tell. That has costs, which makes it a trade-off. It was opened again, and [fixed](../twins.md) |
+| A message that waits for a sensor's new depot | **Refused** | As written the runs differ: a shared broker would hand over both messages. They match only if the second has a broker for each depot. Which it is could be kept, by a setting or by a marker that the old depot publishes at its release. Nor is a silent double count safe, since the new depot knows that it was away and could keep such readings pending. It was opened again, and [fixed](../twins.md) |
 | A key at a clone or an old image | **Refused, and deleted** | Another node has the stamp, and `offer_stamped` looks it up when the logs are joined. The simulator's messages meet images and clones with no such excuse. So it seems to count once, and the entry to be out of date. It named no test |
 
 That a key is forgotten after 100,000 others, or 10 minutes after a move, is a stated term and no limit. The page says so.

@@ -8,7 +8,7 @@ use std::io;
 use tiertrack_protocol::rejections::{Reason, Reasons, Rejections};
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_protocol::{LogId, Now};
-use tiertrack_query::{Batch, Log, Reading, Record, SensorNo, Stamp, Time, Version};
+use tiertrack_query::{Batch, Doubt, Log, Reading, Record, SensorNo, Stamp, Time, Version};
 
 use super::judging::{Draft, Judge, Verdict};
 use super::stamps::{Dater, Stamping};
@@ -267,7 +267,11 @@ impl<L: Log> Depot<L> {
                 _ => self.numbering.all_of_name(name),
             };
             let is_other_stay = |no: &&SensorNo| **no < sensor || !self.numbering.relabels.stay(&sensor).contains(no);
-            let present = numbers.iter().rfind(works).filter(is_other_stay);
+            let is_in_own_stay = self.open_stay(name, time).is_some_and(|it| {
+                let has_worked = self.worked_to(self.numbering.relabels.last(sensor)).is_none_or(|to| time <= to);
+                it.0.contains(&sensor) && (it.1.left.is_some() || origin.waives(Doubt::Move) && has_worked)
+            });
+            let present = numbers.iter().rfind(works).filter(|no| is_other_stay(no) && !is_in_own_stay);
             (Ok(Incoming { sensor: name, time, value }), *present.unwrap_or(&sensor))
         };
         let (mut items, numbers): (Vec<_>, Vec<_>) = readings.iter().map(named).unzip();
@@ -275,9 +279,10 @@ impl<L: Log> Depot<L> {
         if own.iter().any(Option::is_some) {
             self.follow_pending()?;
             self.search_for_stamped(now, own.iter().flatten().copied())?;
-            let mut dater = Dater::new(self, now);
+            let is_others = logged_at.is_some() || origin == Origin::Passed;
+            let mut dater = if is_others { Dater::for_others(self, now) } else { Dater::new(self, now) };
             for (reading, stamp) in items.iter_mut().flatten().zip(own) {
-                stamps.push(stamp.map(|stamp| dater.recognise(reading, stamp)).transpose()?);
+                stamps.push(stamp.map(|stamp| dater.fit_in(reading, stamp)).transpose()?);
             }
         }
         let offer = Offer { items: &items, numbers: &numbers, stamps: &stamps };

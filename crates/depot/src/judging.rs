@@ -19,6 +19,9 @@ use super::{Depot, Origin, Place};
 /// No row is kept for longer. A sensor whose clock is years slow would otherwise have the whole archive fetched, or fill the room for pending readings.
 const LONGEST_KEPT: Millis = 400 * 86_400_000;
 
+const NO_ROOM_FOR_COPIES: &str =
+    "it may be a copy of the message before it, and there is no room for more of those; see `tiertrack pending list`";
+
 pub(super) enum Verdict {
     Accepted,
     Duplicate,
@@ -97,10 +100,10 @@ impl<'a, L: Log> Judge<'a, L> {
         number: Option<SensorNo>,
         stamping: Option<&Stamping>,
     ) -> Result<Verdict, IntakeError> {
-        let Some(stamping) = stamping else { return self.judge_reading(incoming, number, 0) };
+        let Some(stamping) = stamping else { return self.judge_reading(incoming, number, None) };
         let count = |draft: &Draft| draft.readings.len() + draft.others.len();
         let before = count(&self.draft);
-        let verdict = self.judge_reading(incoming, number, stamping.stamp.reach())?;
+        let verdict = self.judge_reading(incoming, number, Some(stamping))?;
         if count(&self.draft) > before {
             self.draft.stamps.push(stamping.stamp.of(self.added[incoming.sensor].reading));
         } else if stamping.is_news() && matches!(verdict, Verdict::Duplicate | Verdict::Pending) {
@@ -112,13 +115,14 @@ impl<'a, L: Log> Judge<'a, L> {
         Ok(verdict)
     }
 
-    /// It may be a repeat of one that is dated up to `reach` earlier.
     fn judge_reading(
         &mut self,
         incoming: Incoming<'a>,
         number: Option<SensorNo>,
-        reach: Millis,
+        stamping: Option<&Stamping>,
     ) -> Result<Verdict, IntakeError> {
+        // It may be a repeat of one that is dated so much earlier, here or at another depot.
+        let (reach, across) = stamping.map_or((0, 0), |it| (it.stamp.reach(), it.stamp.reach_across_moves()));
         let Incoming { sensor: name, time, value } = incoming;
         let numbers = self.depot.numbering.all_of_name(name);
         if numbers.is_empty() {
@@ -139,12 +143,15 @@ impl<'a, L: Log> Judge<'a, L> {
             Found::Absent if reach > 0 && self.origin != Origin::Accepted => self.depot.gap_within_reach(time, reach),
             Found::Lacks(_) | Found::Absent => None,
         };
-        let suspicion = (self.origin == Origin::Suspect).then_some(Doubt::Key);
+        let suspicion = match self.origin {
+            Origin::Suspect(doubt) => Some(doubt),
+            _ => stamping.filter(|it| it.may_be_copy).map(|_| Doubt::Twin),
+        };
         let suspect = |_| numbers.iter().find_map(|&no| Some(self.depot.pending.suspect_at(no, time)?.value));
         let pending = self.depot.pending_value(name, time).or_else(|| suspicion.and_then(suspect));
         let may_have_crossed = reach > 0
             && !(self.origin.waives(Doubt::Move) || self.origin == Origin::Checked)
-            && self.depot.may_repeat_across_move(incoming, reach);
+            && self.depot.may_repeat_across_move(incoming, across);
         let placed =
             self.number(incoming, number).map(|(no, doubt)| (no, doubt.or(may_have_crossed.then_some(Doubt::Move))));
         let is_kept =
@@ -189,7 +196,7 @@ impl<'a, L: Log> Judge<'a, L> {
         let numbering = &self.depot.numbering;
         let stay_of = |no: SensorNo| numbering.relabels.stay(&no)[0];
         let has_left = |no| self.depot.has_left(no);
-        let was_retired = |no| self.depot.retired_at(numbering.relabels.last(no)).is_some_and(|at| incoming.time > at);
+        let was_retired = |no| self.depot.worked_to(numbering.relabels.last(no)).is_some_and(|at| incoming.time > at);
         match self.depot.place(incoming.sensor, incoming.time, self.origin) {
             Place::Here => {
                 let last = numbering.all_of_name(incoming.sensor).last().copied();
@@ -198,7 +205,7 @@ impl<'a, L: Log> Judge<'a, L> {
                 let number = number.or(last.filter(|_| own.is_some() || self.origin == Origin::Rescued));
                 let is_over = |no| was_retired(no) && self.origin != Origin::Accepted;
                 // A broker may have queued it before its sensor was retired, and its publisher cannot be told.
-                let was_working = |&no: &SensorNo| self.depot.retired_at(no) >= Some(incoming.time) && !has_left(no);
+                let was_working = |&no: &SensorNo| self.depot.worked_to(no) >= Some(incoming.time) && !has_left(no);
                 number
                     .or_else(|| last.filter(|_| self.origin == Origin::Broker).filter(was_working))
                     .map(|no| (no, is_over(no).then_some(Doubt::Retired)))
@@ -280,6 +287,8 @@ impl<'a, L: Log> Judge<'a, L> {
             Position::Newest => self.spread.admits(reading),
             Position::Between(before, after) => self.spread.admits_late(reading, before, after),
             Position::Unknown(doubt) if self.depot.has_room_for_pending(doubt, self.draft.pending + 1) => true,
+            // Its broker may send a copy of every message, and must not be held up by those.
+            Position::Unknown(Doubt::Twin) => return Ok(rejected(Reason::Malformed, NO_ROOM_FOR_COPIES)),
             Position::Unknown(Doubt::Clock | Doubt::Step) => return Err(IntakeError::ClockInDoubt),
             Position::Unknown(_) => return Err(IntakeError::TooManyPending),
         };

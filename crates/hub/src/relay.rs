@@ -6,7 +6,8 @@ use tiertrack_protocol::message::{Delivery, HubToDepot, HubToRoot};
 use tiertrack_protocol::notes::BUNDLE_BYTES;
 use tiertrack_protocol::relay::{Body, CoveredLog, Outcome, Parcel, Point, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::{RELAY_TIMEOUT, WIRED_LOSS};
+use tiertrack_protocol::timing::{READING_AHEAD, RELAY_TIMEOUT, WIRED_LOSS};
+use tiertrack_protocol::twins::{Unpaired, Untimed, are_twins};
 use tiertrack_query::{DepotId, MessageId, Millis, Reading, SensorNo, Stamp, StampFinder, TWINS_WITHIN};
 use tiertrack_records::fetch::Filter;
 
@@ -28,6 +29,8 @@ const PATIENCE: Duration = Duration::from_secs(8);
 
 /// A depot searches a day for a key. A hub has no index of them, and reads this much of the log for each parcel.
 const KEYS_SOUGHT: Millis = 3_600_000;
+/// And this much for a message from a broker's queue. It cannot answer for one that may have waited longer.
+const QUEUE_SOUGHT: Millis = 86_400_000;
 
 #[derive(Default)]
 pub(super) struct Relay {
@@ -50,7 +53,7 @@ struct Lookup {
     depot: DepotId,
     question: Relayed,
     readings: Vec<(usize, Point)>,
-    /// By sensor, the place of its name in the parcel.
+    /// By sensor, the last place of its name in the parcel.
     names: BTreeMap<SensorNo, usize>,
 }
 
@@ -64,19 +67,33 @@ impl Lookup {
             let own = batch.counted().filter_map(|it| Some(((*self.names.get(&it.sensor)?, it.time), it)));
             counted.extend(own.map(|(key, it)| (key, (it.value, finder.of(it)))));
         }
-        let mut spent = BTreeSet::new();
+        let (mut spent, mut unpaired) = (BTreeSet::new(), BTreeMap::<usize, Unpaired>::new());
+        for (&(name, time), &(_, stamp)) in &counted {
+            if let Some(own) = stamp.as_ref().and_then(|it| Untimed::of(it, self.question.peer)) {
+                unpaired.entry(name).or_default().add(time, own);
+            }
+        }
         let outcome = |(index, &(name, Point { time, value })): (usize, &(usize, Point))| {
-            let stamp = parcel.stamp_of(index, Reading { sensor: 0, time, value });
+            let (stamp, untimed) = (parcel.stamp_of(index, Reading { sensor: 0, time, value }), parcel.untimed(index));
             let near = counted.range((name, time - reach(stamp))..=(name, time + reach(stamp)));
             // Two pulses are two readings, so each here is the twin of only one without an id.
             let has_twin =
                 near.filter_map(|(&key, &(own, it))| Some((key, own, it?))).any(|(key, own, it)| match stamp {
                     Some(stamp) => stamp.is_of_same(&it) && (own == value || it.id.outlasts_mappings()),
-                    None => it.stated.is_none() && own == value && spent.insert(key),
+                    None => {
+                        it.stated.is_none()
+                            && are_twins((own, Untimed::of(&it, self.question.peer)), (value, untimed))
+                            && spent.insert(key)
+                    }
                 });
+            let unpaired = unpaired.entry(name).or_default();
+            let mut alike = std::iter::from_fn(|| unpaired.pair(time, untimed?));
             match counted.get(&(name, time)) {
                 _ if has_twin => Outcome::Taken,
-                None if !found.is_whole => Outcome::Unknown,
+                _ if alike.any(|own| spent.insert((name, own))) => Outcome::Alike,
+                None if !found.is_whole || untimed.is_some_and(|it| it.age.earliest(time) < time - QUEUE_SOUGHT) => {
+                    Outcome::Unknown
+                }
                 counted => Outcome::of(value, counted.map(|it| it.0)),
             }
         };
@@ -126,10 +143,15 @@ impl Hub {
 
     fn start_lookup(&mut self, depot: DepotId, question: &Relayed, log: &CoveredLog) -> Option<Lookup> {
         let Body::Check(_, parcel) = &question.body else { return None };
-        let readings = parcel.unpack().filter(|_| self.relay.lookups.len() < MOST_LOOKUPS)?;
+        let mut readings = parcel.unpack().filter(|_| self.relay.lookups.len() < MOST_LOOKUPS)?;
+        // A name is there once for each number under which the sender has such readings.
+        let places = BTreeMap::from_iter(parcel.names.iter().zip(0..));
+        readings.iter_mut().for_each(|it| it.0 = places[&parcel.names[it.0]]);
         let spans = readings.iter().enumerate().map(|(index, &(_, Point { time, value }))| {
             let reach = reach(parcel.stamp_of(index, Reading { sensor: 0, time, value }));
-            (time - reach, time + reach)
+            // The other depot may be the one that it waited for. That counts none past the move, which is no further ahead than this.
+            let of_broker = |it: Untimed| (it.age.earliest(time).max(time - QUEUE_SOUGHT), time + READING_AHEAD);
+            parcel.untimed(index).map_or((time - reach, time + reach), of_broker)
         });
         let (first, last) = spans.reduce(|all, it| (all.0.min(it.0), all.1.max(it.1)))?;
         let numbers =

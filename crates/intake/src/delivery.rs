@@ -53,6 +53,9 @@ impl Form {
 pub(crate) struct Ids {
     pub timed: MessageId,
     pub untimed: MessageId,
+    /// Nothing tells whether it is a copy of the equal one before it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_copy: bool,
 }
 
 impl Ids {
@@ -76,7 +79,8 @@ impl Ids {
             };
             let reading = batch.reading(index).filter(|_| !matches!(id, MessageId::None | MessageId::Frame { .. }));
             let count = reading.map(|it| places.entry((it.sensor, discriminant(&id))).and_modify(|it| *it += 1));
-            Sent { id, place: count.map_or(0, |it| *it.or_insert(0)), dating }
+            let may_be_copy = self.may_be_copy && dating == Dating::OnArrival;
+            Sent { id, place: count.map_or(0, |it| *it.or_insert(0)), dating, may_be_copy }
         })
     }
 }
@@ -199,5 +203,5 @@ impl Delivery {
 fn ids_of(key: Option<&[u8]>, body: &[u8]) -> Ids {
     let hash = |bytes| u64::from_le_bytes(*digest(&SHA256, bytes).as_ref().first_chunk().expect("SHA-256 is longer"));
     let id = key.map_or(MessageId::None, |key| MessageId::Key { key: hash(key), body: hash(body) as u32 });
-    Ids { timed: id, untimed: id }
+    Ids { timed: id, untimed: id, may_be_copy: false }
 }

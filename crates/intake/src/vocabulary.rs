@@ -21,6 +21,8 @@ pub struct Vocabulary {
     pub fleet: Version,
     /// The last version of the fleet that moved one away.
     pub last_move: Version,
+    /// The time of the last move, in or out, or zero.
+    pub last_moved_at: Time,
     pub mappings: Mappings,
     /// The filters of its former mappings, oldest first, each with the version that replaced those.
     pub former_filters: Vec<(Version, Vec<String>)>,
@@ -51,6 +53,11 @@ impl Vocabulary {
             retired: retired.collect(),
             working,
             moved_at: left.clone().map(|(name, it)| (name.clone(), it.moved_at)).collect(),
+            last_moved_at: left
+                .clone()
+                .map(|it| it.1.moved_at)
+                .chain(stays.clone().filter_map(|it| it.1.came))
+                .fold(0, Time::max),
             came: stays.filter_map(|(name, stay)| Some((name.clone(), stay.came?))).collect(),
             numbers: sensors().next_back().map_or(0, |last| last.0 + 1),
             fleet,

@@ -46,6 +46,7 @@ pub mod signing;
 pub mod time;
 pub mod timing;
 pub mod tuning;
+pub mod twins;
 pub mod validate;
 pub mod warrant;
 pub mod wire;

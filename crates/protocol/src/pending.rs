@@ -69,6 +69,7 @@ pub enum Wait {
     Judging,
     Retired,
     Suspect,
+    Twin,
 }
 
 impl Wait {
@@ -79,6 +80,7 @@ impl Wait {
             Wait::MovedAway => "to be passed on to the sensor's new depot",
             Wait::Retired => "dated after the sensor was retired",
             Wait::Suspect => "came under a revoked key, or from a depot that the sensor had long left",
+            Wait::Twin => "has no time, and may be the same message as an equal one that has counted",
             Wait::Clock => "ahead of a clock that has yet to be confirmed",
             Wait::Judging => "about to be judged",
         }

@@ -12,11 +12,13 @@ use crate::claims::{self, Claims};
 use crate::lists::{ListDifference, ListDigests};
 use crate::notes::{self, DepotNote};
 use crate::signing::{Author, Hash, Notary, Purpose, Signature, hash_of, is_of_usual_size};
+use crate::twins::{Age, Untimed};
 use crate::validate::LONGEST_NAME;
 use crate::{Cursor, END_OF_TIME};
 
 /// In a parcel, as a rule.
 const STAMP_BYTES: usize = 20;
+const AGE_BYTES: usize = 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Relayed {
@@ -155,6 +157,8 @@ pub enum Outcome {
     Conflict,
     /// Ask again later.
     Unknown,
+    /// An equal message without a time has counted there. It is the same one if the two depots share a broker.
+    Alike,
 }
 
 impl Outcome {
@@ -172,6 +176,12 @@ pub struct Parcel {
     /// In order. Only the ids of requests and of frames mean the same at another depot.
     #[serde(default)]
     stamps: Vec<ParcelStamp>,
+    /// Each holds from the reading with this index on, and has [`Untimed::is_yours`].
+    #[serde(default)]
+    ages: Vec<(u16, Option<(Age, bool)>)>,
+    /// One for each reading, if any has an age.
+    #[serde(default)]
+    hashes: Vec<[u8; 2]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -251,11 +261,18 @@ impl Parcel {
             encoder.push(names.len() as u32, &Vec::from_iter(run.iter().map(|it| it.1)));
             names.push(run[0].0.to_owned());
         }
-        Parcel { names, block: encoder.finish(), stamps: Vec::new() }
+        Parcel { names, block: encoder.finish(), ..Parcel::default() }
     }
 
-    /// Gives its readings their stamps, in order.
-    pub fn with_stamps(mut self, all: impl Iterator<Item = Option<Stamp>>) -> Parcel {
+    /// Gives its readings their stamps, in order, for the depot that it goes to.
+    pub fn with_stamps(mut self, peer: DepotId, all: impl Iterator<Item = Option<Stamp>> + Clone) -> Parcel {
+        let untimed = all.clone().map(|stamp| Untimed::of(&stamp?, peer));
+        self.ages = (0..=u16::MAX).zip(untimed.clone().map(|it| it.map(|it| (it.age, it.is_yours)))).collect();
+        self.ages.dedup_by_key(|it| it.1);
+        self.ages.retain(|&it| it != (0, None));
+        if !self.ages.is_empty() {
+            self.hashes = untimed.map(|it| it.map_or(0, |it| it.hash).to_le_bytes()).collect();
+        }
         let shared =
             (0..=u16::MAX).zip(all).filter_map(|(index, stamp)| Some((index, stamp.filter(|it| it.id.is_shared())?)));
         self.stamps =
@@ -269,6 +286,16 @@ impl Parcel {
         let ParcelStamp { id, place, stated, .. } = self.stamps[found];
         let is_sound = id.is_shared() && stated.is_none_or(|it| (0..END_OF_TIME).contains(&it));
         is_sound.then(|| Stamp { id, place, stated, count: 1, ..Stamp::default() }.of(reading))
+    }
+
+    pub fn has_stamp(&self, index: usize) -> bool {
+        self.stamp_of(index, Reading { sensor: 0, time: 0, value: 0 }).is_some()
+    }
+
+    /// That of the reading which has this place, if a broker brought it without a time.
+    pub fn untimed(&self, index: usize) -> Option<Untimed> {
+        let (age, is_yours) = self.ages[..self.ages.partition_point(|it| usize::from(it.0) <= index)].last()?.1?;
+        Some(Untimed { hash: u16::from_le_bytes(*self.hashes.get(index)?), age, is_yours })
     }
 
     /// Each reading, after the place of its sensor in `names`. `None` if it is malformed.
@@ -286,7 +313,12 @@ impl Parcel {
     }
 
     pub fn size(&self) -> usize {
-        self.names.iter().map(|name| name.len() + 1).sum::<usize>() + self.block.len() + STAMP_BYTES * self.stamps.len()
+        let names = self.names.iter().map(|name| name.len() + 1).sum::<usize>();
+        names
+            + self.block.len()
+            + STAMP_BYTES * self.stamps.len()
+            + AGE_BYTES * self.ages.len()
+            + size_of_val(&self.hashes[..])
     }
 }
 

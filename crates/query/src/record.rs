@@ -106,7 +106,7 @@ pub enum Record {
 }
 
 /// Why a reading is pending.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Doubt {
     /// It may have counted in log that is out of reach.
     Hole,
@@ -122,11 +122,18 @@ pub enum Doubt {
     Key,
     /// It is ahead of a log time that the roots have confirmed, and only a wall clock that has stepped speaks for it.
     Step,
+    /// It has no time, and an equal message has counted that may be the same one. Only an operator can know.
+    Twin,
 }
 
 impl Doubt {
     pub fn is_of_clock(self) -> bool {
         matches!(self, Doubt::Clock | Doubt::Step)
+    }
+
+    /// Whether no node can end it. Such a reading stands in no other's way.
+    pub fn awaits_operator(self) -> bool {
+        matches!(self, Doubt::Key | Doubt::Twin)
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, MAX_BATCH, Millis, Reading, Record, SensorNo, SensorRun, Time};
+use crate::{Batch, DepotId, MAX_BATCH, Millis, Reading, Record, SensorNo, SensorRun, Time};
 
 /// A device counts afresh when it joins again, so a frame that is alike and further off may be a new one.
 pub const FRAME_REPEATS_WITHIN: Millis = 60_000;
@@ -30,11 +30,20 @@ pub enum MessageId {
     /// A broker's packet id and a hash of the message, where that states a time.
     Packet { id: u16, hash: u16 },
     /// The same where it states none. It came at `at`, when the broker was known to be done with all that had come by `settled_to`. If it
-    /// `is_marked` as a repeat, its first sending may have come at any time between.
-    Delivery { id: u16, hash: u16, is_marked: bool, settled_to: Time, at: Time },
+    /// `is_marked` as a repeat, its first sending may have come at any time between. One from the broker's queue may have been published at
+    /// any time since `queued_from`.
+    Delivery { id: u16, hash: u16, is_marked: bool, settled_to: Time, at: Time, queued_from: Option<Time> },
+    /// A delivery to another depot, which has passed its reading on. It tells no repeat, but a third depot may have taken the message too.
+    Passed { from: DepotId, hash: u16, waited_from: Option<Time> },
 }
 
 impl MessageId {
+    /// For a message without a time to which its sender gave no id. `number` must tell it from any other that came `at` this time.
+    pub fn drawn(number: u32, at: Time) -> MessageId {
+        let (id, hash) = (number as u16, (number >> 16) as u16);
+        MessageId::Delivery { id, hash, is_marked: false, settled_to: 0, at, queued_from: None }
+    }
+
     /// Whether it tells a repeat that another mapping has made another value of. A frame's does only if its bytes were given.
     pub fn outlasts_mappings(self) -> bool {
         const HASH_OF_NO_BYTES: u32 = 0x2d06_8005;
@@ -116,6 +125,23 @@ impl Stamp {
             (MessageId::Key { .. }, None) => KEY_REPEATS_WITHIN,
             (_, None) => TWINS_WITHIN,
         }
+    }
+
+    /// For a broker's message that waited, there or in the depot, before it was dated: the earliest that it can have been published.
+    pub fn waited_from(&self) -> Option<Time> {
+        let from = match self.id {
+            MessageId::Delivery { at, queued_from, .. } => {
+                queued_from.or((self.time.saturating_sub(at) > TWINS_WITHIN).then_some(at))
+            }
+            MessageId::Passed { waited_from, .. } => waited_from,
+            _ => None,
+        };
+        from.map(|it| it.clamp(0, self.time.max(0)))
+    }
+
+    /// As [`Stamp::reach`], at another depot. That may have been sent the message at once, while it waited for this one.
+    pub fn reach_across_moves(&self) -> Millis {
+        self.reach().saturating_add(self.waited_from().map_or(0, |from| self.time.saturating_sub(from)))
     }
 
     /// Whether the two are of the same reading in one message, given that they are of one sensor.

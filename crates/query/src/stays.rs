@@ -17,7 +17,7 @@ pub type Stays = BTreeMap<SensorNo, Stay>;
 pub struct Stay {
     /// The `moved_at` of the move that began it.
     pub came: Option<Time>,
-    /// Until it ends: the other depots that the sensor has been at, each with the `moved_at` of its last move from there.
+    /// The other depots that the sensor had been at when it began, each with the `moved_at` of its last move from there.
     pub earlier: BTreeMap<DepotId, Time>,
     pub left: Option<Departure>,
 }
@@ -91,7 +91,7 @@ impl Catalog {
             let left = stay.left.take().filter(|_| (depot, no) != *from);
             let left = left.unwrap_or(Departure { version, moved_at, now_at: Default::default(), closed: None });
             earlier.extend((depot != to.0).then_some((depot, left.moved_at)));
-            (stay.earlier, stay.left) = (BTreeMap::new(), Some(Departure { now_at: now_at.clone(), ..left }));
+            stay.left = Some(Departure { now_at: now_at.clone(), ..left });
         }
         self.depots[to.0 as usize].stays.insert(to.1, Stay { came: Some(moved_at), earlier, left: None });
     }

@@ -16,6 +16,11 @@ pub(crate) struct StampCoder {
     frame_count: Integers,
     /// From a delivery's log time to its `at`, and from there to its `settled_to`.
     span: [Field; 2],
+    is_queued: Odds,
+    /// A whole queue has one `queued_from`.
+    queue_step: Field,
+    last_queue: Time,
+    sender: Field,
     /// These two by whether the id is the last one's.
     sensor: [Field; 2],
     time: [Field; 2],
@@ -49,9 +54,22 @@ impl StampCoder {
             MessageId::Key { key, body } => (1, key, body, (0, 0)),
             MessageId::Frame { count, bytes } => (2, count.into(), bytes, (0, 0)),
             MessageId::Packet { id, hash } => (3, id.into(), hash.into(), (0, 0)),
-            MessageId::Delivery { id, hash, is_marked, settled_to, at } => {
-                (4 + i64::from(is_marked), id.into(), hash.into(), (settled_to, at))
+            MessageId::Delivery { id, hash, is_marked, settled_to, at, .. } => {
+                // One that cannot come again has nothing to say of what is settled.
+                let kind = if is_marked {
+                    5
+                } else if settled_to == 0 {
+                    7
+                } else {
+                    4
+                };
+                (kind, id.into(), hash.into(), (settled_to, at))
             }
+            MessageId::Passed { from, hash, .. } => (6, from.into(), hash.into(), (0, 0)),
+        };
+        let queued_from = match given {
+            MessageId::Delivery { queued_from: from, .. } | MessageId::Passed { waited_from: from, .. } => from,
+            _ => None,
         };
         match self.kind.code(coder, kind) {
             1 => MessageId::Key { key: plain(coder, number, 8), body: plain(coder, hash.into(), 4) as u32 },
@@ -59,7 +77,7 @@ impl StampCoder {
                 let count = self.frame_count.code(coder, number as i64) as u32;
                 MessageId::Frame { count, bytes: plain(coder, hash.into(), 4) as u32 }
             }
-            kind @ 3..=5 => {
+            kind @ (3..=5 | 7) => {
                 let id = against(&mut self.packet_step, coder, self.last_packet.into(), number as i64) as u16;
                 let hash = plain(coder, hash.into(), 2) as u16;
                 self.last_packet = id;
@@ -67,11 +85,24 @@ impl StampCoder {
                     return MessageId::Packet { id, hash };
                 }
                 let at = against(&mut self.span[0], coder, logged_at, at);
-                let settled_to = against(&mut self.span[1], coder, at, settled_to);
-                MessageId::Delivery { id, hash, is_marked: kind == 5, settled_to, at }
+                let settled_to = if kind == 7 { 0 } else { against(&mut self.span[1], coder, at, settled_to) };
+                let queued_from = self.code_queue(coder, queued_from);
+                MessageId::Delivery { id, hash, is_marked: kind == 5, settled_to, at, queued_from }
             }
+            6 => MessageId::Passed {
+                from: self.sender.code(coder, number as i64) as u32,
+                hash: plain(coder, hash.into(), 2) as u16,
+                waited_from: self.code_queue(coder, queued_from),
+            },
             _ => MessageId::None,
         }
+    }
+
+    fn code_queue(&mut self, coder: &mut RangeCoder, from: Option<Time>) -> Option<Time> {
+        self.is_queued.code(coder, from.is_some()).then(|| {
+            self.last_queue = against(&mut self.queue_step, coder, self.last_queue, from.unwrap_or(0));
+            self.last_queue
+        })
     }
 }
 
@@ -132,7 +163,13 @@ mod tests {
                     is_marked: false,
                     settled_to: at - 1 - (hash >> 53) as Time,
                     at,
+                    queued_from: (id % 1000 < 100).then_some(1_800_000_000_000 + Time::from(id / 1000)),
                 },
+                false,
+            ),
+            bytes_for_each(|no, at, hash| MessageId::drawn(u32::from(no) | (hash as u32) << 16, at), false),
+            bytes_for_each(
+                |_, _, hash| MessageId::Passed { from: 900, hash: hash as u16, waited_from: Some(7) },
                 false,
             ),
         ];

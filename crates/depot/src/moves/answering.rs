@@ -1,6 +1,6 @@
 //! Answers other depots about moved sensors: which readings have counted here, and whether those that they pass on have been taken.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 
 use tiertrack_protocol::message::DepotToHub;
@@ -8,8 +8,9 @@ use tiertrack_protocol::relay::{Body, Outcome, Parcel, Point, Relayed};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{CHECK_TIMEOUT, RELAY_TIMEOUT};
 use tiertrack_protocol::{Conn, Now};
-use tiertrack_query::{Doubt, Found, Log, Mark, Millis, Reading, Time};
+use tiertrack_query::{DepotId, Doubt, Found, Gap, Log, Mark, Millis, Reading, Stamp, Time};
 
+use super::twins::{Among, Twin};
 use crate::{Depot, Incoming, IntakeError, Origin};
 
 /// Further questions of each kind go unanswered, and are asked again.
@@ -105,28 +106,55 @@ impl<L: Log> Depot<L> {
         let is_here = |name: &str| self.latest_stay(name).is_some_and(|stay| stay.left.is_none());
         let number = |name: &String| self.numbering.all_of_name(name).last().copied().filter(|_| is_here(name));
         let numbers = Vec::from_iter(parcel.names.iter().map(number));
-        let (mut readings, mut suspect, mut stamps) = (Vec::new(), Vec::new(), HashMap::new());
-        for (index, &(name, point @ Point { time, value })) in points.iter().enumerate() {
+        let (mut taken, mut stamps) = (BTreeMap::<Option<Doubt>, Vec<_>>::new(), HashMap::new());
+        let (mut outcomes, mut first) = (vec![Outcome::Unknown; points.len()], 0);
+        for run in points.chunk_by(|a, b| a.0 == b.0) {
+            let (name, mut indexes) = (run[0].0, Vec::from_iter(first..first + run.len()));
+            first += run.len();
             let Some(sensor) = numbers[name] else { continue };
-            let reading = Reading { sensor: self.number_at(sensor, time), time, value };
-            match parcel.stamp_of(index, reading) {
-                Some(stamp) => _ = stamps.insert((reading.sensor, time), stamp),
-                None if self.has_twin(&parcel.names[name], point)? => continue,
-                None => {}
+            indexes.retain(|&index| parcel.untimed(index).is_none() || !self.may_yet_be_sent(points[index].1.time));
+            let twins = self.twins_in((message.peer, parcel), &points, indexes.iter().copied(), Among::PendingToo)?;
+            for index in indexes {
+                let (Point { time, value }, twin) = (points[index].1, twins.get(&index));
+                let reading = Reading { sensor: self.number_at(sensor, time), time, value };
+                outcomes[index] = Outcome::Taken;
+                let id = parcel.untimed(index).filter(|_| twin.is_none()).map(|it| it.passed_by(message.peer));
+                let passed = id.map(|id| Stamp { id, count: 1, ..Stamp::default() }.of(reading));
+                stamps.extend(parcel.stamp_of(index, reading).or(passed).map(|stamp| ((reading.sensor, time), stamp)));
+                let doubt = match twin {
+                    Some(Twin::Same) => continue,
+                    _ if Some(&time) > limits.get(name) => Some(Doubt::Key),
+                    twin => twin.map(|_| Doubt::Twin),
+                };
+                taken.entry(doubt).or_default().push(reading);
             }
-            if Some(&time) <= limits.get(name) { &mut readings } else { &mut suspect }.push(reading);
         }
         // One that is left pending is taken too. If it turns out to have counted elsewhere, nothing here will remember that.
-        self.take_acknowledged(now, &readings, &stamps, Origin::Passed)?;
-        if !self.has_room_for_pending(Doubt::Key, suspect.len()) && !suspect.is_empty() {
-            return Err(IntakeError::TooManyPending);
+        for (doubt, readings) in taken {
+            if doubt.is_some_and(|it| !self.has_room_for_pending(it, readings.len())) {
+                return Err(IntakeError::TooManyPending);
+            }
+            self.take_acknowledged(now, &readings, &stamps, doubt.map_or(Origin::Passed, Origin::Suspect))?;
         }
-        self.take_acknowledged(now, &suspect, &stamps, Origin::Suspect)?;
-        let outcomes = points.iter().map(|it| if numbers[it.0].is_some() { Outcome::Taken } else { Outcome::Unknown });
-        let reply = message.reply(&Vec::from_iter(outcomes));
+        let reply = message.reply(&outcomes);
         let through = self.log.tip().last_logged_at().unwrap_or(-1);
         self.answering.unconfirmed.push(Unconfirmed { reply, came_at: now.mono, boot: self.boot, through });
         Ok(())
+    }
+
+    /// By index, the twins of some of a parcel's readings, which are of one sensor. One that has a stamp is sought by that instead.
+    fn twins_in(
+        &mut self,
+        (peer, parcel): (DepotId, &Parcel),
+        readings: &[(usize, Point)],
+        indexes: impl Iterator<Item = usize>,
+        among: Among,
+    ) -> io::Result<HashMap<usize, Twin>> {
+        let indexes = Vec::from_iter(indexes.filter(|&it| !parcel.has_stamp(it)));
+        let Some(&first) = indexes.first() else { return Ok(HashMap::new()) };
+        let points = Vec::from_iter(indexes.iter().map(|&it| (readings[it].1, parcel.untimed(it))));
+        let twins = self.find_twins((peer, &parcel.names[readings[first].0]), &points, among)?;
+        Ok(indexes.into_iter().zip(twins).filter_map(|(index, twin)| Some((index, twin?))).collect())
     }
 
     /// Returns when to call again. After a rebase, what it had found or taken may no longer be in the log.
@@ -169,18 +197,30 @@ impl<L: Log> Depot<L> {
         };
         let is_near = |it: &&(usize, Point)| it.0 == name && (it.1.time - first.time).abs() <= SEARCHED_AT_ONCE;
         let (sensor, numbers) = (&parcel.names[name], self.numbering.all_of_name(&parcel.names[name]).to_vec());
-        for &(_, point @ Point { time, value }) in readings[outcomes.len()..].iter().take_while(is_near) {
+        let near = outcomes.len()..outcomes.len() + readings[outcomes.len()..].iter().take_while(is_near).count();
+        // A message that waited may have been dated here at any time since.
+        let earliest = near.clone().filter_map(|it| Some(parcel.untimed(it)?.age.earliest(readings[it].1.time))).min();
+        let has_any = |gap: &Gap| earliest.is_some_and(|it| it <= gap.newest) && gap.after < first.time;
+        let gaps = Vec::from_iter(self.log.gaps().into_iter().filter(has_any));
+        if let Some(gap) = gaps.into_iter().rfind(|&gap| self.fetch_gap(gap) && may_wait) {
+            *awaits = Some(gap.end);
+            return Ok(());
+        }
+        let twins = self.twins_in((question.peer, parcel), readings, near.clone(), Among::Counted)?;
+        for &(_, point @ Point { time, value }) in &readings[near] {
             let stamp =
                 numbers.last().and_then(|&sensor| parcel.stamp_of(outcomes.len(), Reading { sensor, time, value }));
             let found = match stamp.map(|stamp| self.find_sending(now, Incoming { sensor, time, value }, stamp)) {
                 Some(Ok(found)) => found,
                 Some(Err(IntakeError::Log(error))) => return Err(error),
                 Some(Err(_)) => break,
-                None if self.has_twin(sensor, point)? => {
-                    outcomes.push(Outcome::Taken);
-                    continue;
-                }
-                None => self.log.find(&numbers, time)?,
+                None => match twins.get(&outcomes.len()) {
+                    Some(twin) => {
+                        outcomes.push(if *twin == Twin::Same { Outcome::Taken } else { Outcome::Alike });
+                        continue;
+                    }
+                    None => self.log.find(&numbers, time)?,
+                },
             };
             outcomes.push(match found {
                 Found::There(logged) => Outcome::of(point.value, Some(logged.value)),

@@ -14,7 +14,7 @@ use tiertrack_protocol::rejections::Reason;
 use tiertrack_protocol::relay::{Body, Outcome, Parcel, Point, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{RELAY_RETRY, RELAY_TIMEOUT};
-use tiertrack_query::{DepotId, Doubt, Log, SensorNo, Time, Version};
+use tiertrack_query::{DepotId, Doubt, Log, SensorNo, Stamp, Time, Version};
 
 use crate::pending::{AT_ONCE, Kept, Position};
 use crate::{Depot, IntakeError, Origin};
@@ -26,15 +26,15 @@ const MOST_IN_FLIGHT: usize = 8;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Route {
-    /// To each of these in turn, the likeliest first.
-    Check(Vec<DepotId>),
+    /// To each of these in turn, the likeliest first, about the stays that had ended by this version of the fleet.
+    Check(Vec<DepotId>, Version),
     Pass(DepotId),
 }
 
 impl Route {
     fn stop(&self, stop: usize) -> Option<DepotId> {
         match self {
-            Route::Check(depots) => depots.get(stop).copied(),
+            Route::Check(depots, _) => depots.get(stop).copied(),
             Route::Pass(depot) => (stop == 0).then_some(*depot),
         }
     }
@@ -130,15 +130,19 @@ impl<L: Log> Depot<L> {
     fn routes(&self, now: Now) -> BTreeMap<Route, Vec<(SensorNo, RangeInclusive<Time>)>> {
         let mut routes = BTreeMap::<_, Vec<_>>::new();
         for (no, wait, times) in self.all_waits(now).filter(|it| it.1 != Wait::Clock) {
-            let Some(stay) = self.latest_stay(self.name_of(no)) else { continue };
+            let (layout, ended) = (&self.numbering.layout, self.stay_that_checks(no, &times));
+            let ended = ended.filter(|_| wait == Wait::MovedHere);
+            let Some(stay) = ended.map(|it| it.1).or_else(|| self.latest_stay(self.name_of(no))) else { continue };
+            let fleet = ended.map_or(layout.fleet, |it| layout.sensors[usize::from(it.0)].added);
             // The next depot takes them on trust, so they must have been dated by more than this machine's clock.
-            if let Some(left) = stay.left.as_ref().filter(|_| self.clock.alone_since().is_none()) {
+            if let Some(left) = stay.left.as_ref().filter(|_| ended.is_none() && self.clock.alone_since().is_none()) {
                 routes.entry(Route::Pass(left.now_at.0)).or_default().push((no, times));
             } else if wait == Wait::MovedHere {
                 // A depot has counted nothing that is dated after the sensor last left it, though a repeat may be.
-                let reach = self.pending.reach(no);
-                let mut earlier =
-                    Vec::from_iter(stay.earlier.iter().map(|(&depot, &moved_at)| (moved_at + reach, depot)));
+                let reach = self.pending.reach(no, Stamp::reach_across_moves);
+                let mut earlier = Vec::from_iter(
+                    stay.earlier.iter().map(|(&depot, &moved_at)| (moved_at.saturating_add(reach), depot)),
+                );
                 earlier.sort_unstable();
                 let mut from = *times.start();
                 for (first, &(moved_at, _)) in earlier.iter().enumerate() {
@@ -146,7 +150,7 @@ impl<L: Log> Depot<L> {
                     from = from.max(moved_at.saturating_add(1));
                     if self.pending.within(no, part.clone()).next().is_some() {
                         let depots = earlier[first..].iter().map(|it| it.1).collect();
-                        routes.entry(Route::Check(depots)).or_default().push((no, part));
+                        routes.entry(Route::Check(depots, fleet)).or_default().push((no, part));
                     }
                 }
             }
@@ -161,7 +165,7 @@ impl<L: Log> Depot<L> {
             let readings =
                 flight.kept.iter().map(|it| (self.name_of(it.sensor), Point { time: it.time, value: it.value }));
             let stamps = flight.kept.iter().map(|it| self.pending.stamp_of(it));
-            let parcel = Parcel::pack(&Vec::from_iter(readings)).with_stamps(stamps);
+            let parcel = Parcel::pack(&Vec::from_iter(readings)).with_stamps(peer, stamps);
             if parcel.size() <= most || flight.kept.len() == 1 {
                 break parcel;
             }
@@ -170,7 +174,7 @@ impl<L: Log> Depot<L> {
             flight.kept.drain(if flight.is_backwards { 0..had - keeps } else { keeps..had });
             self.errands.0.entry(route.clone()).or_default().next = (first_left.sensor, first_left.time);
         };
-        let body = if let Route::Check(_) = route { Body::Check(flight.fleet, parcel) } else { Body::Pass(parcel) };
+        let body = if let Route::Check(_, fleet) = route { Body::Check(fleet, parcel) } else { Body::Pass(parcel) };
         flight.id = self.next_relay_id();
         self.send_relayed(mono, Relayed { peer, id: flight.id, body });
         let errand = self.errands.0.entry(route).or_default();
@@ -198,13 +202,14 @@ impl<L: Log> Depot<L> {
         let mut settled =
             self.resolve(now, &with(Outcome::Taken))? + self.reject_pending(now, conflict, &with(Outcome::Conflict))?;
         let (mut absent, mut unknown) = (with(Outcome::Absent), flight.unknown.clone());
-        if matches!(route, Route::Check(_)) {
+        if matches!(route, Route::Check(..)) {
+            settled += self.keep_as_twins(now, &with(Outcome::Alike))?;
             let accepted = Vec::from_iter(with(Outcome::Unknown).into_iter().filter(|it| self.is_being_accepted(it)));
             unknown.extend(&accepted);
             absent.extend(accepted);
             absent.sort_unstable();
         }
-        if matches!(route, Route::Check(_)) && !absent.is_empty() {
+        if matches!(route, Route::Check(..)) && !absent.is_empty() {
             if route.stop(flight.stop + 1).is_some() {
                 let has_settled_any = flight.has_settled_any || settled > 0;
                 self.dispatch(

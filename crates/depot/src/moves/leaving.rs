@@ -13,6 +13,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use tiertrack_protocol::message::Welcome;
+use tiertrack_protocol::pending::Wait;
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{REDIAL_EVERY, RELEASE_WAIT};
 use tiertrack_protocol::{CoveredRelease, Cursor, Now};
@@ -28,10 +29,18 @@ pub struct Releasing {
     queue_taken: Option<Version>,
     /// When it stops waiting for the broker.
     until: Option<Mono>,
+    /// It is done with its broker for the stays that had ended by this version, though their release may wait for checks.
+    pub(super) drained: Version,
     /// After a failure.
     retry_at: Mono,
     /// It has sought this one's log. If that was not found, or had to be left again, another try would end the same way.
     sought: Option<CoveredRelease>,
+}
+
+impl Releasing {
+    pub(super) fn has_broker(&self) -> bool {
+        self.queue_taken.is_some()
+    }
 }
 
 impl<L: Log> Depot<L> {
@@ -43,8 +52,7 @@ impl<L: Log> Depot<L> {
 
     /// Returns when to call again.
     pub(super) fn release_if_due(&mut self, now: Now) -> Mono {
-        let (layout, released) = (&self.numbering.layout, self.log.tip().facts.released);
-        let Some(version) = layout.departures().map(|it| it.version).max().filter(|&it| it > released) else {
+        let Some(version) = self.last_unreleased(Version::MAX) else {
             self.releasing.until = None;
             return Mono::NEVER;
         };
@@ -52,15 +60,38 @@ impl<L: Log> Depot<L> {
         if self.releasing.queue_taken.is_some_and(|fleet| fleet < version) && now.mono < until {
             return until;
         }
-        if self.releasing.queue_taken.is_some() && self.dates_for_a_leaver(now) {
+        if self.releasing.has_broker() && self.dates_for_a_leaver(now) {
             return now.mono + REDIAL_EVERY;
         }
         if now.mono >= self.releasing.retry_at && self.session.is_some() && self.check_can_settle().is_ok() {
-            let Err(error) = self.log_records(now, vec![Record::Release(version)]) else { return now.mono };
-            self.note_failure(&error, "cannot release the sensors that have moved away");
-            self.releasing.retry_at = now.mono + 2 * REDIAL_EVERY;
+            self.releasing.drained = version;
+            match self.release_what_is_checked(now) {
+                Ok(true) => return now.mono,
+                Ok(false) => {}
+                Err(error) => {
+                    self.note_failure(&error, "cannot release the sensors that have moved away");
+                    self.releasing.retry_at = now.mono + 2 * REDIAL_EVERY;
+                }
+            }
         }
         now.mono + REDIAL_EVERY
+    }
+
+    /// The last version before this one that ended a stay which has yet to be released.
+    fn last_unreleased(&self, before: Version) -> Option<Version> {
+        let versions = self.numbering.layout.departures().map(|it| it.version);
+        versions.filter(|&it| self.log.tip().facts.released < it && it < before).max()
+    }
+
+    /// Releases the stays that ended before any whose own readings are being checked. Returns whether there were any.
+    fn release_what_is_checked(&mut self, now: Now) -> io::Result<bool> {
+        self.follow_pending()?;
+        let checked = self.all_waits(now).filter(|it| it.1 == Wait::MovedHere);
+        let ends = checked.filter_map(|(no, _, times)| self.stay_that_checks(no, &times)?.1.left.as_ref());
+        let Some(version) = self.last_unreleased(ends.map(|it| it.version).min().unwrap_or(Version::MAX)) else {
+            return Ok(false);
+        };
+        self.log_records(now, vec![Record::Release(version)]).map(|()| true)
     }
 
     /// Whether a sensor whose messages have no times is to leave at a time that has yet to come. Until then they belong here.

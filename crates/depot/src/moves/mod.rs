@@ -2,6 +2,9 @@
 //!
 //! A reading can count in only one stay at a time. The old stay may count what is dated up to `moved_at`, until it is **released**. The
 //! new one counts what is dated later at once, and anything earlier only when every earlier stay is released and is known to lack it.
+//!
+//! A stay's first readings may repeat the last of the stay before, so they are checked too. If it ends meanwhile, its release waits for that.
+//! Those checks ask only about stays that had ended when it began, so no two releases wait for each other.
 
 mod answering;
 mod belated;
@@ -9,9 +12,11 @@ mod errands;
 mod leaving;
 mod twins;
 
+use std::ops::RangeInclusive;
+
 use tiertrack_protocol::Now;
 use tiertrack_protocol::time::Mono;
-use tiertrack_query::{Doubt, Log, Reading, SensorNo, Stay, Time};
+use tiertrack_query::{Departure, Doubt, Log, Reading, SensorNo, Stay, Time};
 
 pub(super) use self::answering::Answering;
 pub(super) use self::errands::Errands;
@@ -44,15 +49,11 @@ impl<L: Log> Depot<L> {
         }
         let stays = || stays_of(&self.numbering, name).map(|(numbers, stay)| (numbers[numbers.len() - 1], stay));
         let Some((last, latest)) = stays().next() else { return Place::Here };
-        let released = self.log.tip().facts.released;
-        let takes_it = |(_, stay): &(SensorNo, &Stay)| {
-            let left = stay.left.as_ref().filter(|left| left.version > released);
-            left.is_some_and(|left| stay.came < Some(time) && time <= left.moved_at)
-        };
-        if matches!(origin, Origin::Broker | Origin::Kept | Origin::Offered)
-            && let Some((no, _)) = stays().find(takes_it)
+        let drained = self.log.tip().facts.released.max(self.releasing.drained);
+        if (matches!(origin, Origin::Broker | Origin::Kept | Origin::Offered) || origin.waives(Doubt::Move))
+            && let Some((numbers, _)) = self.open_stay(name, time).filter(|it| it.1.left.is_some())
         {
-            return Place::Under(no);
+            return Place::Under(numbers[numbers.len() - 1]);
         }
         match (&latest.left, origin) {
             (None, _) if latest.came < Some(time) || origin.waives(Doubt::Move) => Place::Here,
@@ -61,11 +62,39 @@ impl<L: Log> Depot<L> {
             (None, _) => Place::Pending(last, Doubt::Move),
             (Some(left), Origin::Gateway | Origin::Passed) => Place::Gone(&left.now_at.1),
             // A broker that both depots share goes on sending the sensor's readings for good.
-            (Some(left), Origin::Broker) if left.version <= released && time > left.moved_at => {
+            (Some(left), Origin::Broker) if left.version <= drained && time > left.moved_at => {
                 Place::Gone(&left.now_at.1)
             }
             (Some(_), _) => Place::Pending(last, Doubt::Left),
         }
+    }
+
+    /// The stay that this time falls in, with its numbers, if a move began or ended it and it has not been released.
+    pub(crate) fn open_stay(&self, name: &str, time: Time) -> Option<(&[SensorNo], &Stay)> {
+        let takes_it = |left: &Departure| left.version > self.log.tip().facts.released && time <= left.moved_at;
+        stays_of(&self.numbering, name).find(|it| it.1.came < Some(time) && it.1.left.as_ref().is_none_or(takes_it))
+    }
+
+    /// The first number of the stay that this one is of, and that stay, if it has ended and has yet to be released.
+    pub(crate) fn unreleased_stay(&self, no: SensorNo) -> Option<(SensorNo, &Stay)> {
+        let (numbers, stay) = stays_of(&self.numbering, self.name_of(no)).find(|it| it.0.contains(&no))?;
+        (stay.left.as_ref()?.version > self.log.tip().facts.released).then_some((numbers[0], stay))
+    }
+
+    /// The same, if its pending readings with these times, which wait as having moved here, are to count in it.
+    fn stay_that_checks(&self, no: SensorNo, times: &RangeInclusive<Time>) -> Option<(SensorNo, &Stay)> {
+        let has_them = |stay: &Stay| {
+            let end = stay.left.as_ref().map(|left| left.moved_at);
+            !stay.earlier.is_empty() && stay.came < Some(*times.start()) && Some(*times.end()) <= end
+        };
+        self.unreleased_stay(no).filter(|it| has_them(it.1))
+    }
+
+    /// The last time that a retired sensor's readings count without an operator. A disk that hears of the retirement late logs that where its
+    /// log ends, which may be long before it.
+    pub(crate) fn worked_to(&self, sensor: SensorNo) -> Option<Time> {
+        let layout = &self.numbering.layout;
+        Some(self.retired_at(sensor)?.max(layout.history.time_of(layout.sensors[usize::from(sensor)].retired?)))
     }
 
     /// Returns when to call again.

@@ -15,7 +15,7 @@ use std::io;
 use tiertrack_protocol::Now;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::CLOCKS_AGREE;
-use tiertrack_query::{Batch, Log, Millis, Reading, Record, Stamp, StampFinder, Time, runs_of, sensors_in};
+use tiertrack_query::{Batch, Doubt, Log, Millis, Reading, Record, Stamp, StampFinder, Time, runs_of, sensors_in};
 
 use self::fleets::{StrayFleet, note_fleets, taken_under};
 pub use self::kept::KeptReading;
@@ -248,7 +248,8 @@ impl<L: Log> Depot<L> {
                 _ => None,
             })
         };
-        let doubted = [Origin::Offered, Origin::Ahead, Origin::Suspect].into_iter().flat_map(pending);
+        let apart = [Origin::Ahead, Origin::Suspect(Doubt::Key), Origin::Suspect(Doubt::Twin)];
+        let doubted = [Origin::Offered].into_iter().chain(apart).flat_map(pending);
         let (checked, others): (Vec<_>, Vec<_>) = batch.counted().partition(|&it| self.was_checked(it));
         let readings = Vec::from_iter(checked.iter().copied().chain(others).chain(doubted));
         let is_stray = !self.standing.is_offering();
@@ -274,15 +275,10 @@ impl<L: Log> Depot<L> {
         let lost = self.log.tip().facts.lost.iter().filter(|it| it.1 <= self.clock.at(now).max(own_time).max(free));
         let logged_at = lost.fold(logged_at, |at, it| if it.0 <= at { at.max(it.1 + 1) } else { at });
         let before = self.log.tip().mark.count;
-        let (own, suspect) = readings.split_at(readings.len() - pending(Origin::Suspect).count());
-        let (credible, ahead) = own.split_at(own.len() - pending(Origin::Ahead).count());
-        let parts = [
-            (Origin::Checked, &checked[..]),
-            (Origin::Offered, &credible[checked.len()..]),
-            (Origin::Ahead, ahead),
-            (Origin::Suspect, suspect),
-        ];
-        for (origin, some) in parts {
+        let apart = apart.map(|origin| (origin, Vec::from_iter(pending(origin))));
+        let credible = &readings[checked.len()..readings.len() - apart.iter().map(|it| it.1.len()).sum::<usize>()];
+        let parts = [(Origin::Checked, &checked[..]), (Origin::Offered, credible)];
+        for (origin, some) in parts.into_iter().chain(apart.iter().map(|it| (it.0, &it.1[..]))) {
             self.offer_stamped(now, origin, (Some(logged_at), taken_under(batch)), some, &mut |it| {
                 queue.stamps.of(it)
             })?;

@@ -1,7 +1,7 @@
 //! A reading that was kept for the clock stays in doubt across a restart, since the machine's clock may be as fast as it was.
 
 use tiertrack_protocol::timing::READING_AHEAD;
-use tiertrack_query::Log;
+use tiertrack_query::{Doubt, Log};
 
 use crate::{Depot, Incoming, Origin};
 
@@ -13,7 +13,7 @@ impl<L: Log> Depot<L> {
     pub(crate) fn awaits_roots_time(&self, Incoming { sensor, time, .. }: Incoming, origin: Origin) -> bool {
         let Some(started_at) = self.clock.alone_since() else { return false };
         let kept = self.numbering.all_of_name(sensor).iter().flat_map(|&no| self.pending.within(no, time..=time));
-        let mut inherited = kept.filter(|it| it.was_ahead && it.kept_at <= started_at);
-        origin == Origin::Ahead || inherited.any(|it| it.was_refuted || time <= it.kept_at + READING_AHEAD)
+        let mut inherited = kept.filter(|it| it.doubt.is_of_clock() && it.kept_at <= started_at);
+        origin == Origin::Ahead || inherited.any(|it| it.doubt == Doubt::Step || time <= it.kept_at + READING_AHEAD)
     }
 }

@@ -18,10 +18,8 @@ pub struct Kept {
     /// The log time of its record.
     pub kept_at: Time,
     pub value: i64,
-    /// It was kept for being ahead of the clock.
-    pub was_ahead: bool,
-    /// And the roots had confirmed that clock.
-    pub was_refuted: bool,
+    /// What it was kept for. It may wait for something else by now.
+    pub doubt: Doubt,
 }
 
 /// A sensor and a time.
@@ -30,10 +28,11 @@ pub type Position = (SensorNo, Time);
 #[derive(Default)]
 pub struct PendingIndex {
     kept: BTreeSet<Kept>,
-    /// Those that may be a thief's. They wait for an operator, and stand in no other reading's way.
+    /// Those that may be a thief's, or a copy. They wait for an operator, and stand in no other reading's way.
     suspect: BTreeSet<Kept>,
-    /// Those of any that have one.
+    /// For each of the two, those of any that have one.
     stamps: BTreeMap<Kept, Stamp>,
+    suspect_stamps: BTreeMap<Kept, Stamp>,
     /// `None` until it has read a log, and after a failure.
     seen: Option<Seen>,
 }
@@ -62,7 +61,7 @@ impl PendingIndex {
             Some(seen) if seen.spans == *spans && tip.facts.last_at < Some(seen.last_time) => {}
             Some(seen) => self.read(log, seen.last_time..=last_time, seen.records)?,
             None => {
-                (self.kept, self.suspect, self.stamps) = Default::default();
+                (self.kept, self.suspect, self.stamps, self.suspect_stamps) = Default::default();
                 spans.to_read().into_iter().try_for_each(|(from, to)| self.read(log, from..=to, 0))?;
             }
         }
@@ -87,23 +86,20 @@ impl PendingIndex {
             match *record {
                 Record::Pending { reading, doubt } if may_be_pending => {
                     let (sensor, time, value) = (reading.sensor, reading.time, reading.value);
-                    let set = if doubt == Doubt::Key { &mut self.suspect } else { &mut self.kept };
-                    let kept = Kept {
-                        sensor,
-                        time,
-                        kept_at: batch.logged_at,
-                        value,
-                        was_ahead: doubt.is_of_clock(),
-                        was_refuted: doubt == Doubt::Step,
+                    let (set, stamps) = match doubt.awaits_operator() {
+                        true => (&mut self.suspect, &mut self.suspect_stamps),
+                        false => (&mut self.kept, &mut self.stamps),
                     };
+                    let kept = Kept { sensor, time, kept_at: batch.logged_at, value, doubt };
                     set.insert(kept);
-                    self.stamps.extend(finder.of(reading).map(|stamp| (kept, stamp)));
+                    stamps.extend(finder.of(reading).map(|stamp| (kept, stamp)));
                 }
                 Record::Resolved(it) => {
-                    for set in [&mut self.kept, &mut self.suspect] {
+                    for (set, stamps) in
+                        [(&mut self.kept, &mut self.stamps), (&mut self.suspect, &mut self.suspect_stamps)]
+                    {
                         let range = bounds(it.sensor, it.first..=it.last);
-                        set.extract_if(range, |kept| kept.kept_at == it.kept_at)
-                            .for_each(|it| _ = self.stamps.remove(&it));
+                        set.extract_if(range, |kept| kept.kept_at == it.kept_at).for_each(|it| _ = stamps.remove(&it));
                     }
                 }
                 _ => {}
@@ -116,12 +112,12 @@ impl PendingIndex {
     }
 
     pub fn stamp_of(&self, kept: &Kept) -> Option<Stamp> {
-        self.stamps.get(kept).copied()
+        self.stamps.get(kept).or_else(|| self.suspect_stamps.get(kept)).copied()
     }
 
     /// That of a sensor's stamps, as far as its first and last show. Any between become those in turn.
-    pub fn reach(&self, sensor: SensorNo) -> Millis {
-        let mut own = self.stamps.range(bounds(sensor, Time::MIN..=Time::MAX)).map(|it| it.1.reach());
+    pub fn reach(&self, sensor: SensorNo, of: fn(&Stamp) -> Millis) -> Millis {
+        let mut own = self.stamps.range(bounds(sensor, Time::MIN..=Time::MAX)).map(|it| of(it.1));
         own.next().max(own.next_back()).unwrap_or(0)
     }
 
@@ -142,15 +138,7 @@ impl PendingIndex {
     /// Those that have any, in order.
     pub fn sensors(&self) -> impl Iterator<Item = SensorNo> {
         let next = |&sensor: &SensorNo| {
-            let end = Kept {
-                sensor,
-                time: Time::MAX,
-                kept_at: Time::MAX,
-                value: i64::MAX,
-                was_ahead: true,
-                was_refuted: true,
-            };
-            self.kept.range(end..).next().map(|it| it.sensor)
+            self.kept.range(bounds(sensor, Time::MIN..=Time::MAX).end..).next().map(|it| it.sensor)
         };
         std::iter::successors(self.kept.first().map(|it| it.sensor), next)
     }
@@ -227,7 +215,7 @@ impl PendingIndex {
 
 fn bounds(sensor: SensorNo, times: RangeInclusive<Time>) -> Range<Kept> {
     let (first, last) = times.into_inner();
-    let from = Kept { sensor, time: first, kept_at: Time::MIN, value: i64::MIN, was_ahead: false, was_refuted: false };
-    let to = Kept { sensor, time: last, kept_at: Time::MAX, value: i64::MAX, was_ahead: true, was_refuted: true };
+    let from = Kept { sensor, time: first, kept_at: Time::MIN, value: i64::MIN, doubt: Doubt::Hole };
+    let to = Kept { sensor, time: last, kept_at: Time::MAX, value: i64::MAX, doubt: Doubt::Hole };
     from..to.max(from)
 }

@@ -11,7 +11,7 @@ use tiertrack_protocol::Now;
 use tiertrack_protocol::pending::Wait;
 use tiertrack_protocol::rejections::Reason;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_query::{Batch, Gap, Log, Reading, Record, SensorNo, Stamp, Time};
+use tiertrack_query::{Batch, Doubt, Gap, Log, Reading, Record, SensorNo, Stamp, Time};
 
 use super::index::{Kept, Position};
 use crate::{Depot, Incoming, IntakeError, Origin};
@@ -110,7 +110,7 @@ impl<L: Log> Depot<L> {
         let mut rest = self.pending.suspect().range((from, Bound::Unbounded)).copied();
         let kept = Vec::from_iter(rest.by_ref().take(AT_ONCE));
         self.judging.next_suspect = rest.next();
-        self.judge_again(now, &kept, Origin::Suspect)
+        self.judge_again(now, &kept, Origin::Suspect(Doubt::Key))
     }
 
     pub(crate) fn reject_pending(&mut self, now: Now, why: (Reason, &str), kept: &[Kept]) -> io::Result<usize> {
@@ -120,6 +120,23 @@ impl<L: Log> Depot<L> {
             self.note_rejected(now, why, Incoming { sensor, time, value });
         }
         Ok(count)
+    }
+
+    /// Leaves these to an operator, since another depot has counted equal ones. They lose their stamps, so as not to be asked about again.
+    pub(crate) fn keep_as_twins(&mut self, now: Now, kept: &[Kept]) -> io::Result<usize> {
+        self.follow_pending()?;
+        let new =
+            kept.iter().filter(|it| self.pending.has(it) && self.pending.suspect_at(it.sensor, it.time).is_none());
+        let records = Vec::from_iter(new.map(|&Kept { sensor, time, value, .. }| Record::Pending {
+            reading: Reading { sensor, time, value },
+            doubt: Doubt::Twin,
+        }));
+        if !records.is_empty() {
+            // The end of a wait goes by the log time at which that began.
+            self.sealed = kept.iter().fold(self.sealed, |sealed, it| sealed.max(it.kept_at));
+            self.log_records(now, records)?;
+        }
+        self.resolve(now, kept)
     }
 
     /// For each sensor that has pending readings, in order, the ranges of their times that wait for one thing.
@@ -137,16 +154,26 @@ impl<L: Log> Depot<L> {
     }
 
     /// A sensor's reading waits for the first of these whose time it is not past.
-    fn waits(&self, no: SensorNo, can_judge_to: Time, gaps: &[Gap]) -> [(Wait, Time); 6] {
-        let (stay, reach) = (self.latest_stay(self.name_of(no)), self.pending.reach(no));
+    fn waits(&self, no: SensorNo, can_judge_to: Time, gaps: &[Gap]) -> [(Wait, Time); 8] {
+        let (stay, reach) = (self.latest_stay(self.name_of(no)), self.pending.reach(no, Stamp::reach));
+        let across = self.pending.reach(no, Stamp::reach_across_moves);
         let newest_in_gap = gaps.iter().map(|&gap| self.reach_of_gap(gap, reach)).max().unwrap_or(-1);
         let retired_at = self
-            .retired_at(self.numbering.relabels.last(no))
+            .worked_to(self.numbering.relabels.last(no))
             .filter(|_| self.numbering.working(self.name_of(no)).is_none());
         // No earlier depot's answer can make one count that is dated after its sensor was retired.
-        let checked_to = |came: Time| (came + reach).min(retired_at.unwrap_or(Time::MAX).max(came));
+        let checked_to = |came: Time| came.saturating_add(across).min(retired_at.unwrap_or(Time::MAX).max(came));
+        let has_left = stay.is_some_and(|it| it.left.is_some());
+        // A stay that has ended checks its own first readings, which would otherwise go to the next owner.
+        let ended = self.unreleased_stay(no).filter(|_| across > 0).and_then(|(_, stay)| {
+            let (came, left) = stay.came.zip(stay.left.as_ref()).filter(|_| !stay.earlier.is_empty())?;
+            Some([came, came.saturating_add(across).min(left.moved_at)].map(|it| it.min(can_judge_to)))
+        });
+        let [before_own, own] = ended.unwrap_or([-1; 2]);
         [
-            (Wait::MovedAway, if stay.is_some_and(|it| it.left.is_some()) { can_judge_to } else { -1 }),
+            (if has_left { Wait::MovedAway } else { Wait::MovedHere }, before_own),
+            (Wait::MovedHere, own),
+            (Wait::MovedAway, if has_left { can_judge_to } else { -1 }),
             (Wait::MovedHere, stay.and_then(|it| it.came).map_or(-1, checked_to).min(can_judge_to)),
             (Wait::Hole, newest_in_gap.min(can_judge_to)),
             (Wait::Judging, retired_at.map_or(can_judge_to, |at| at.min(can_judge_to))),
@@ -164,7 +191,7 @@ impl<L: Log> Depot<L> {
         let stamps = kept.iter().filter_map(|it| Some(((it.sensor, it.time), self.pending.stamp_of(it)?)));
         let are_judged = self.take_acknowledged(now, &readings, &stamps.collect(), origin)?;
         // One that is suspect no more has been kept anew, if it is still in some other doubt.
-        let is_cleared = |kept| origin != Origin::Suspect && self.pending.suspect().contains(&kept);
+        let is_cleared = |kept| !matches!(origin, Origin::Suspect(_)) && self.pending.suspect().contains(&kept);
         let judged =
             Vec::from_iter(kept.into_iter().zip(are_judged).filter(|it| it.1 || is_cleared(it.0)).map(|it| it.0));
         Ok(self.resolve(now, &judged)?)

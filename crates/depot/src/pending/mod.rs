@@ -41,8 +41,8 @@ pub enum Origin {
     Checked,
     /// A depot that its sensor has left.
     Passed,
-    /// The holder of a key that is revoked, or that had no business with its sensor any more.
-    Suspect,
+    /// Anyone, with a doubt that [awaits an operator](Doubt::awaits_operator).
+    Suspect(Doubt),
     /// It was pending, and that doubt is over.
     Cleared(Doubt),
     /// It was pending, and an operator vouches for it.
@@ -54,7 +54,7 @@ impl Origin {
     pub(crate) fn of_pending(doubt: Doubt) -> Origin {
         match doubt {
             Doubt::Clock | Doubt::Step => Origin::Ahead,
-            Doubt::Key => Origin::Suspect,
+            Doubt::Key | Doubt::Twin => Origin::Suspect(doubt),
             _ => Origin::Offered,
         }
     }
@@ -91,10 +91,9 @@ impl<L: Log> Depot<L> {
         self.numbering.all_of_name(name).iter().find_map(|&no| Some(self.pending.within(no, time..=time).next()?.value))
     }
 
-    /// Whether so many `more` may be kept. Sensors with wrong clocks, and thieves, get only half of the room.
+    /// Whether so many `more` may be kept. Sensors with wrong clocks, thieves and brokers' copies get only half of the room.
     pub fn has_room_for_pending(&self, doubt: Doubt, more: usize) -> bool {
-        let most =
-            if matches!(doubt, Doubt::Clock | Doubt::Step | Doubt::Key) { MOST_PENDING / 2 } else { MOST_PENDING };
+        let most = if doubt.is_of_clock() || doubt.awaits_operator() { MOST_PENDING / 2 } else { MOST_PENDING };
         self.log.tip().facts.pending.count() as usize + more <= most
     }
 }

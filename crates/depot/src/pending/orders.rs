@@ -10,7 +10,7 @@ use tiertrack_protocol::pending::{Chosen, PendingAction, PendingGroup, PendingLi
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::INQUIRY_TIMEOUT;
 use tiertrack_protocol::{Conn, Now};
-use tiertrack_query::{Found, Log, SensorNo};
+use tiertrack_query::{Doubt, Found, Log, SensorNo};
 
 use super::index::Kept;
 use super::judging::AT_ONCE;
@@ -176,6 +176,6 @@ impl<L: Log> Depot<L> {
         let waiting = self.all_waits(now).filter(move |it| is_named(it.0)).flat_map(move |(no, wait, times)| {
             self.pending.within(no, from.max(*times.start())..=to.min(*times.end())).map(move |kept| (wait, kept))
         });
-        waiting.chain(suspect.map(|&kept| (Wait::Suspect, kept)))
+        waiting.chain(suspect.map(|&kept| (if kept.doubt == Doubt::Twin { Wait::Twin } else { Wait::Suspect }, kept)))
     }
 }

@@ -7,9 +7,10 @@ use tiertrack_protocol::Now;
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{FRAME_REPEATS_WITHIN, Found, Log, MAX_BATCH, MessageId, SensorNo, Stamp, Time};
 
+use super::clashes::is_depots;
 use super::index::Heading;
 use super::sightings::{Sighting, Sightings, Standing};
-use super::{Dating, Sent};
+use super::{Dating, Sent, StampReader};
 use crate::intake::Item;
 use crate::{Depot, Incoming, IntakeError};
 
@@ -19,6 +20,8 @@ pub struct Stamping {
     pub stamp: Stamp,
     /// An earlier sending has one like it.
     pub is_repeat: bool,
+    /// See [`Sent::may_be_copy`].
+    pub may_be_copy: bool,
 }
 
 impl Stamping {
@@ -34,18 +37,43 @@ pub struct Dater<'a, L> {
     now: Now,
     /// Its readings cannot then repeat each other, and may be many.
     is_one_request: bool,
+    /// Its readings were made by another disk or depot, which may have had other mappings.
+    is_from_elsewhere: bool,
     pub(super) sightings: Sightings<'a, L>,
     /// By name, the last time that the batch has taken, and the last that it has given to a reading without one.
     taken: HashMap<SensorNo, Time>,
-    given: HashMap<SensorNo, Time>,
+    pub(super) given: HashMap<SensorNo, Time>,
+    /// The values of the readings that it has [fitted in](Dater::fit_in), by name and time.
+    pub(super) fitted: HashMap<(SensorNo, Time), i64>,
+    /// By name, what the log shows of when its next message from a broker can have been published.
+    pub(super) published_from: HashMap<SensorNo, Time>,
+    pub(super) own_stamps: StampReader,
     /// By name, the time and the value of the batch's newest reading whose time may repeat.
     pub(super) newest: HashMap<SensorNo, (Time, i64)>,
 }
 
 impl<'a, L: Log> Dater<'a, L> {
     pub fn new(depot: &'a Depot<L>, now: Now) -> Self {
-        let (taken, given, newest) = Default::default();
-        Dater { depot, now, is_one_request: false, sightings: Sightings::new(depot), taken, given, newest }
+        let (taken, given, fitted, published_from, own_stamps, newest) = Default::default();
+        let (is_one_request, is_from_elsewhere, sightings) = (false, false, Sightings::new(depot));
+        Dater {
+            depot,
+            now,
+            is_one_request,
+            is_from_elsewhere,
+            sightings,
+            taken,
+            given,
+            fitted,
+            published_from,
+            own_stamps,
+            newest,
+        }
+    }
+
+    /// For readings that another disk or depot has made.
+    pub fn for_others(depot: &'a Depot<L>, now: Now) -> Self {
+        Dater { is_from_elsewhere: true, ..Dater::new(depot, now) }
     }
 
     /// Call if the batch is one request, with its key.
@@ -67,7 +95,7 @@ impl<'a, L: Log> Dater<'a, L> {
         arrival: impl Fn(Incoming) -> Time,
     ) -> io::Result<Vec<Option<Stamping>>> {
         let (mut all, horizon) = (Vec::with_capacity(sent.len()), self.depot.date(self.now) + READING_AHEAD);
-        for (item, &Sent { id, place, dating }) in items.iter_mut().zip(sent) {
+        for (item, &Sent { id, place, dating, may_be_copy }) in items.iter_mut().zip(sent) {
             let named =
                 item.as_mut().ok().and_then(|it| Some((*self.depot.numbering.all_of_name(it.sensor).first()?, it)));
             let Some((name, reading)) = named else {
@@ -75,7 +103,7 @@ impl<'a, L: Log> Dater<'a, L> {
                 continue;
             };
             let stated = (dating != Dating::OnArrival).then_some(reading.time);
-            let id = self.depot.stamps.narrowed(id);
+            let id = self.with_shortest_wait(name, reading.sensor, self.depot.stamps.narrowed(id))?;
             let stamp = Stamp { id, place, count: 1, time: reading.time, stated, ..Stamp::default() };
             let may_repeat = dating != Dating::Repeatable
                 || matches!(id, MessageId::Key { .. })
@@ -102,7 +130,7 @@ impl<'a, L: Log> Dater<'a, L> {
             if first.is_none() && !is_plain && (stated.is_some() || !self.is_one_request) {
                 self.sightings.add(name, stamp, reading.value);
             }
-            all.push((!is_plain).then_some(Stamping { stamp, is_repeat: first.is_some() }));
+            all.push((!is_plain).then_some(Stamping { stamp, is_repeat: first.is_some(), may_be_copy }));
         }
         Ok(all)
     }
@@ -112,9 +140,13 @@ impl<'a, L: Log> Dater<'a, L> {
         let name = self.depot.numbering.first_of_name(stamp.sensors.0);
         let first = self.first_sending(name, Stamp { time: reading.time, ..stamp }, *reading)?;
         reading.time = first.unwrap_or(reading.time);
+        Ok(self.stamping(name, *reading, stamp, first.is_some()))
+    }
+
+    pub(super) fn stamping(&mut self, name: SensorNo, reading: Incoming, stamp: Stamp, is_repeat: bool) -> Stamping {
         let stamp = Stamp { time: reading.time, ..stamp };
         self.sightings.add(name, stamp, reading.value);
-        Ok(Stamping { stamp, is_repeat: first.is_some() })
+        Stamping { stamp, is_repeat, may_be_copy: false }
     }
 
     /// Those of another line's stamps that this one lacks, though it has their readings or they have none.
@@ -126,7 +158,10 @@ impl<'a, L: Log> Dater<'a, L> {
                 Found::There(logged) => Some(logged.value),
                 Found::Absent | Found::Lacks(_) => self.depot.pending_value(sensor, stamp.time),
             };
-            if let Some(value) = value {
+            // Its reading may be of another message than the one that has that time here. It is then offered, with this stamp.
+            if let Some(value) = value
+                && !(is_depots(&stamp) && self.has_other_message(sensor, stamp)?)
+            {
                 let stamping = self.recognise(&mut Incoming { sensor, time: stamp.time, value }, stamp)?;
                 news.extend(stamping.is_news().then_some(stamp));
             }
@@ -145,7 +180,12 @@ impl<'a, L: Log> Dater<'a, L> {
     }
 
     /// The time that the same reading of the same message has had.
-    fn first_sending(&mut self, name: SensorNo, stamp: Stamp, reading: Incoming) -> io::Result<Option<Time>> {
+    pub(super) fn first_sending(
+        &mut self,
+        name: SensorNo,
+        stamp: Stamp,
+        reading: Incoming,
+    ) -> io::Result<Option<Time>> {
         let Some((heading, time)) = Heading::of(&stamp, name) else { return Ok(None) };
         let times = match stamp.id {
             MessageId::Frame { .. } => {
@@ -178,7 +218,8 @@ impl<'a, L: Log> Dater<'a, L> {
         let (MessageId::Frame { .. }, layout) = (stamp.id, &self.depot.numbering.layout) else { return true };
         let earliest = first.stamp.time.min(stamp.time);
         let has_changed = layout.history.time_of(layout.fleet).saturating_add(FRAME_REPEATS_WITHIN) > earliest
-            || self.depot.log.tip().facts.heard.last().is_some_and(|it| it.1.fleet > 0 && it.0 >= earliest);
+            || self.depot.log.tip().facts.heard.last().is_some_and(|it| it.1.fleet > 0 && it.0 >= earliest)
+            || self.is_from_elsewhere && !layout.history.mappings.is_empty();
         has_changed && stamp.id.outlasts_mappings() && first.standing != Standing::InBatch
     }
 

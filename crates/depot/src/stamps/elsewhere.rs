@@ -3,8 +3,10 @@
 //! A reading with a stamp can be a repeat of one that is dated up to its [reach](Stamp::reach) earlier. So it is pending for that much
 //! longer after either, until the other side has been searched by its id.
 
+use std::io;
+
 use tiertrack_protocol::Now;
-use tiertrack_query::{Found, Gap, Log, Millis, Stamp, Time};
+use tiertrack_query::{Found, Gap, Log, MessageId, Millis, SensorNo, Stamp, Time};
 
 use super::Dater;
 use crate::{Depot, Incoming, IntakeError};
@@ -12,8 +14,8 @@ use crate::{Depot, Incoming, IntakeError};
 impl<L: Log> Depot<L> {
     /// Whether an earlier depot may have counted the same message under an earlier time.
     pub(crate) fn may_repeat_across_move(&self, Incoming { sensor, time, .. }: Incoming, reach: Millis) -> bool {
-        let stay = self.latest_stay(sensor).filter(|it| it.left.is_none() && !it.earlier.is_empty());
-        stay.and_then(|it| it.came).is_some_and(|came| came < time && time <= came + reach)
+        let stay = self.open_stay(sensor, time).filter(|it| !it.1.earlier.is_empty());
+        stay.and_then(|it| it.1.came).is_some_and(|came| time <= came.saturating_add(reach))
     }
 
     /// The last gap that may have another sending of a message with this time.
@@ -39,5 +41,27 @@ impl<L: Log> Depot<L> {
             Found::Absent => self.gap_within_reach(stamp.time, stamp.reach()).map_or(Found::Absent, Found::Lacks),
             found => found,
         })
+    }
+}
+
+impl<L: Log> Dater<'_, L> {
+    /// A new disk or an old image does not know when its broker's queue began, and would doubt all of it for a move of long ago. But a message
+    /// was published no earlier than its sensor's last.
+    pub(super) fn with_shortest_wait(
+        &mut self,
+        name: SensorNo,
+        sensor: &str,
+        mut id: MessageId,
+    ) -> io::Result<MessageId> {
+        let MessageId::Delivery { queued_from: Some(from), at, .. } = &mut id else { return Ok(id) };
+        let Some(last) = self.depot.last_time_of(sensor).filter(|_| self.depot.latest_stay(sensor).is_some()) else {
+            return Ok(id);
+        };
+        if !self.published_from.contains_key(&name) {
+            let stamp = self.own_stamps.of(self.depot, sensor, last)?;
+            self.published_from.insert(name, stamp.and_then(|it| it.waited_from()).unwrap_or(last));
+        }
+        *from = self.published_from[&name].min(*at).max(*from);
+        Ok(id)
     }
 }

@@ -49,7 +49,7 @@ impl Heading {
     /// Where its id has it listed.
     pub fn of(stamp: &Stamp, name: SensorNo) -> Option<(Heading, Time)> {
         Some(match stamp.id {
-            MessageId::None => return None,
+            MessageId::None | MessageId::Passed { .. } => return None,
             MessageId::Key { key, .. } => (Heading(Kind::Key, key), 0),
             MessageId::Frame { count, .. } => {
                 (Heading(Kind::Frame, u64::from(count) << 16 | u64::from(name)), stamp.stated?)

@@ -7,6 +7,7 @@
 //! can come between the two, and so a stamp **holds** only if its reading was logged with it or before it.
 
 mod changes;
+mod clashes;
 mod dating;
 mod elsewhere;
 mod index;
@@ -57,6 +58,8 @@ pub struct Sent {
     /// How many readings of its sensor, with an id of the same kind, come before it in its message. It is zero with none, or a frame's.
     pub place: u32,
     pub dating: Dating,
+    /// It has no time, and may be a broker's copy of the equal message before it.
+    pub may_be_copy: bool,
 }
 
 /// Items as their sender has just brought them.
@@ -173,6 +176,7 @@ impl<L: Log> Depot<L> {
         let from = stamps.filter_map(|it| match it.id {
             MessageId::Key { .. } => Some(self.before_resets(it.time.min(self.clock.at(now)), KEYS_FETCHED)),
             MessageId::Packet { .. } => Some(self.searched_for(now, it.stated.unwrap_or(it.time))),
+            MessageId::None | MessageId::Passed { .. } => Some(self.searched_for(now, it.stated.unwrap_or(it.time))),
             id => Some(self.searched_for(now, sent_since(id, it.time)?)),
         });
         from.min().map_or(Ok(()), |from| self.search_stamps(from))
@@ -224,15 +228,34 @@ impl<L: Log> Depot<L> {
 
     /// Whether the reading that counts under this name and time came without a time.
     pub(crate) fn was_dated_here(&self, name: &str, time: Time) -> io::Result<bool> {
-        let numbers = self.numbering.all_of_name(name);
-        let Found::There(logged) = self.log.find(numbers, time)? else { return Ok(false) };
-        let mut finder = StampFinder::default();
-        self.log.batches(logged.logged_at - 1, logged.logged_at, &mut |_, batch| {
-            finder.take(batch.logged_at, batch.stamps());
-            ControlFlow::Continue(())
-        })?;
-        let stamp = numbers.iter().find_map(|&sensor| finder.of(Reading { sensor, time, value: 0 }));
-        Ok(stamp.is_some_and(|it| it.stated.is_none()))
+        Ok(StampReader::default().of(self, name, time)?.is_some_and(|it| it.stated.is_none()))
+    }
+}
+
+/// Reads the stamps of readings that count. It remembers those of the last log time, which the next is likely to share.
+#[derive(Default)]
+pub(crate) struct StampReader {
+    logged_at: Option<Time>,
+    finder: StampFinder,
+}
+
+impl StampReader {
+    pub fn of<L: Log>(&mut self, depot: &Depot<L>, name: &str, time: Time) -> io::Result<Option<Stamp>> {
+        let numbers = depot.numbering.all_of_name(name);
+        let Found::There(logged) = depot.log.find(numbers, time)? else { return Ok(None) };
+        // A checkpoint has each sensor's last reading, though its batch is in a gap.
+        if depot.log.gaps().iter().any(|gap| gap.holds(logged.logged_at)) {
+            return Ok(None);
+        }
+        if self.logged_at != Some(logged.logged_at) {
+            *self = StampReader::default();
+            depot.log.batches(logged.logged_at - 1, logged.logged_at, &mut |_, batch| {
+                self.finder.take(batch.logged_at, batch.stamps());
+                ControlFlow::Continue(())
+            })?;
+            self.logged_at = Some(logged.logged_at);
+        }
+        Ok(numbers.iter().find_map(|&sensor| self.finder.of(Reading { sensor, time, value: 0 })))
     }
 }
 

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use tiertrack_mapping::overlap;
+use tiertrack_query::{Millis, Time};
 
 use super::Publication;
 
@@ -28,6 +29,8 @@ pub const ANY_OVERLAP: usize = (1 << OVERLAP_BITS) - 1;
 pub const OLD: usize = 1 << 28;
 /// A broker queues a message's copies together, so only a few other messages can come between them.
 const MOST_ORIGINALS: usize = 4096;
+/// And they come within this of each other, unless they wait for the depot.
+const COPIES_WITHIN: Millis = 1000;
 
 /// The id for each of the filters that a session may have.
 pub fn ids_for(filters: &BTreeSet<String>) -> BTreeMap<&str, usize> {
@@ -98,9 +101,60 @@ impl Originals {
     }
 }
 
+/// The filters that have brought a message.
+#[derive(Clone, Copy, Default)]
+pub struct Filters<'a> {
+    /// Their ids, under MQTT 5.
+    pub ids: &'a [usize],
+    /// Otherwise, how many that the broker may have match its topic.
+    pub unnamed: usize,
+}
+
+impl Filters<'_> {
+    pub(super) fn may_overlap(self) -> bool {
+        self.unnamed > 1 || self.ids.iter().any(|it| it & ANY_OVERLAP != 0)
+    }
+}
+
+/// The same as [`Originals`], at a broker that gives no ids. It need not send copies at all, so none is known to be one.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Unnamed(VecDeque<Awaited>);
+
+#[derive(Serialize, Deserialize)]
+struct Awaited {
+    checksum: u32,
+    came_at: Time,
+    copies: usize,
+}
+
+impl Unnamed {
+    /// Call once for each message in turn, with how many filters match it, the earliest that it can have been published, and the present.
+    pub fn may_be_copy(&mut self, checksum: u32, filters: usize, (published, now): (Time, Time)) -> bool {
+        while self.0.pop_front_if(|it| it.came_at + COPIES_WITHIN < published).is_some() {}
+        if let Some(first) = self.0.iter_mut().rfind(|it| it.checksum == checksum && it.copies + 1 < filters) {
+            first.copies += 1;
+            return true;
+        }
+        self.0.drain(..self.0.len().saturating_sub(MOST_ORIGINALS - 1));
+        self.0.push_back(Awaited { checksum, came_at: now, copies: 0 });
+        false
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn without_ids_only_as_many_are_doubted_as_can_be_copies_of_a_message_that_came_with_them() {
+        let doubted = |filters, times: &[(Time, Time)]| {
+            let mut unnamed = Unnamed::default();
+            Vec::from_iter(times.iter().map(|&it| u8::from(unnamed.may_be_copy(7, filters, it))))
+        };
+        assert_eq!(doubted(2, &[(0, 0); 4]), [0, 1, 0, 1]);
+        assert_eq!(doubted(3, &[(0, 0); 4]), [0, 1, 1, 0]);
+        assert_eq!(doubted(2, &[(0, 0), (2000, 2000), (1900, 60_000)]), [0, 0, 1]);
+    }
 
     /// Each message is a filter, `a` or `b`, and a payload. Returns the payloads that are read.
     fn read(messages: &str) -> String {

@@ -3,11 +3,12 @@
 //! The caller tells a [`Listener`] of each message as it comes, has it read some as a [`Group`], gives that to intake, and only then
 //! acknowledges them.
 
+pub mod backlog;
 pub mod copies;
 pub(crate) mod former;
 pub(crate) mod redeliveries;
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use tiertrack_depot::{Origin, Receipt, TooWide};
 use tiertrack_mapping::{Route, includes, joined};
 use tiertrack_query::{MAX_BATCH, Time};
 
+use self::copies::Filters;
 use self::former::Former;
 use self::redeliveries::Redeliveries;
 use crate::delivery::{Ids, Message};
@@ -61,8 +63,8 @@ pub struct Group {
     sources: Vec<usize>,
     /// For each, why it is unusable.
     troubles: Vec<Option<String>>,
-    /// The topics of those without times that were just like the one before them.
-    pub twins: Vec<String>,
+    /// The topics of those without times that may be copies.
+    pub copied: BTreeSet<String>,
     /// One states a time before the last move away from here, so the broker's queue may go on.
     pub has_old_readings: bool,
 }
@@ -91,6 +93,7 @@ impl Listener {
     /// Catches up with the depot's config.
     pub fn follow(&mut self, vocabulary: &Arc<Vocabulary>, now: Time) {
         self.former.follow(vocabulary, &self.filters, now);
+        self.redeliveries.follow_moves(vocabulary.mappings.may_date_on_arrival().then_some(vocabulary.last_moved_at));
     }
 
     /// Call, and save, before the broker is asked for anything. What such a filter brings is then never taken for the depot's own JSON.
@@ -106,8 +109,8 @@ impl Listener {
         self.former.set_queue(may_have_queue);
     }
 
-    /// Call for each message in turn, with the ids of the subscriptions that brought it. Returns `None` for a copy of an earlier one.
-    pub fn came(&mut self, message: Publication, filters: &[usize], now: Time) -> Option<Received> {
+    /// Call for each message in turn, with the filters that brought it. Returns `None` for a copy of an earlier one.
+    pub fn came(&mut self, message: Publication, filters: Filters, now: Time) -> Option<Received> {
         let ids = self.redeliveries.came(&message, filters, now)?;
         Some(Received { message, trouble: None, ids })
     }
@@ -169,16 +172,15 @@ impl Listener {
         if batch.may_be_redated() || messages.iter().any(|it| it.passed_over.has_undated) {
             self.redeliveries.note_use();
         }
-        let is_undated = |it: &(&Message, &usize)| it.0.items.clone().any(|index| batch.is_undated(index));
-        let undated = Vec::from_iter(messages.iter().zip(&sources).filter(is_undated).map(|it| &all[*it.1].message));
-        let twins = undated.windows(2).filter(|it| (&it[0].topic, &it[0].payload) == (&it[1].topic, &it[1].payload));
-        let twins = twins.map(|pair| String::from_utf8_lossy(&pair[0].topic).into_owned()).collect();
+        let is_doubted = |it: &Message| it.ids.may_be_copy && it.items.clone().any(|index| batch.is_undated(index));
+        let doubted = messages.iter().zip(&sources).filter(|it| is_doubted(it.0));
+        let copied = doubted.map(|it| parse::excerpt(&all[*it.1].message.topic)).collect();
         let stated = batch.readings().filter(|it| !batch.is_undated(it.0)).map(|it| it.1.time);
         let earliest = stated.chain(messages.iter().filter_map(|it| Some(it.passed_over.times?.0))).min();
         let has_old_readings = earliest.is_some_and(|time| Some(&time) <= vocabulary.moved_at.values().max());
         let (origin, too_wide, read_with) = (Origin::Broker, TooWide::LoggedInParts, Some(vocabulary.numbers));
         let delivery = Delivery { batch, origin, too_wide, is_history: false, messages, malformed, read_with }.into();
-        Group { delivery, sources, troubles, twins, has_old_readings }
+        Group { delivery, sources, troubles, copied, has_old_readings }
     }
 
     /// Once a group has been logged: why each of its messages is unusable, if it is. Also those of them that may have been lost as repeats.

@@ -11,16 +11,19 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{MessageId, Time};
+use tiertrack_query::{MessageId, Millis, TWINS_WITHIN, Time};
 
 use super::Publication;
-use super::copies::{ANY_OVERLAP, Originals};
+use super::backlog::Backlog;
+use super::copies::{Filters, Originals, Unnamed};
 use crate::Files;
 use crate::delivery::Ids;
 
 pub const FILE: &str = "mqtt-session";
 /// Equal messages under one packet id are counted among the last so many, or twice as many.
 const MOST_COUNTED: usize = 4096;
+/// How far the depot has caught up is saved this often, and once it is past a move. After a crash, a queue seems so much older.
+const BACKLOG_SAVED_EVERY: Millis = 60_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Saved {
@@ -31,11 +34,21 @@ pub struct Saved {
     /// By packet id, for those that came by filters which overlap: the checksum, when it came, and whether it is a copy.
     pub verdicts: BTreeMap<u16, (u32, Time, bool)>,
     pub originals: Originals,
+    pub unnamed: Unnamed,
+    pub backlog: Backlog,
     /// The broker has been seen not to go round all the ids.
     pub reuses_ids: bool,
 }
 
 impl Saved {
+    /// `times` are the earliest that it can have been published, and the present.
+    fn is_copy(&mut self, message: &Publication, filters: Filters, times: (Time, Time)) -> bool {
+        match filters.unnamed > 1 && !message.is_retained {
+            true => self.unnamed.may_be_copy(checksum_of(&message.topic, &message.payload), filters.unnamed, times),
+            false => self.originals.is_copy(message, filters.ids),
+        }
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         let bytes = postcard::to_stdvec(self).expect("integers always serialise");
         [&crc32fast::hash(&bytes).to_le_bytes(), &bytes[..]].concat()
@@ -59,6 +72,9 @@ struct Round {
 
 #[derive(Default)]
 struct Connection {
+    began_at: Time,
+    /// Stands for the packet id of the last message that had none.
+    unnumbered: u16,
     pings_sent: u64,
     pings_answered: u64,
     /// That of the last new message.
@@ -82,6 +98,11 @@ pub struct Redeliveries {
     has_unsaved_verdicts: bool,
     is_outdated: bool,
     has_aged: bool,
+    /// How far the saved backlog has caught up, and the time past which it should be, if any message may lack a time.
+    saved_to: Time,
+    to_be_saved_past: Option<Time>,
+    /// It pings once that would show it to have caught up past this.
+    wanted_past: Time,
 }
 
 impl Redeliveries {
@@ -89,27 +110,56 @@ impl Redeliveries {
         let saved = files.read(FILE)?.and_then(|file| postcard::from_bytes::<Saved>(checked(&file)?).ok());
         let (is_in_use, saved) = (saved.is_some(), saved.unwrap_or_default());
         let earliest = saved.ids_settled_to.values().fold(saved.settled_to, |a, &b| a.max(b)) + 1;
-        Ok(Redeliveries { saved, earliest, is_in_use, ..Redeliveries::default() })
+        let saved_to = saved.backlog.caught_up_to();
+        Ok(Redeliveries { saved, earliest, is_in_use, saved_to, ..Redeliveries::default() })
     }
 
     pub fn connected(&mut self, is_resumed: bool, now: Time) {
-        (self.connection, self.earliest) = (Connection::default(), now.max(self.earliest + 1));
+        (self.connection, self.earliest) =
+            (Connection { began_at: now, ..Connection::default() }, now.max(self.earliest + 1));
         if !is_resumed {
             (self.saved, self.is_outdated) = (Saved { settled_to: self.earliest - 1, ..Saved::default() }, true);
         }
+        self.saved.backlog.connected(is_resumed, now);
+    }
+
+    /// The depot has taken all that had been published by then.
+    pub fn caught_up_to(&self) -> Time {
+        self.saved.backlog.caught_up_to()
+    }
+
+    /// Has that pass this time as soon as it can.
+    pub fn catch_up_past(&mut self, time: Time) {
+        self.wanted_past = time;
+    }
+
+    /// Call with the time of the depot's last move, or zero, if any message may lack a time.
+    pub(super) fn follow_moves(&mut self, last: Option<Time>) {
+        self.to_be_saved_past = last.map(|it| it + TWINS_WITHIN);
     }
 
     pub fn reuses_ids(&self) -> bool {
         self.saved.reuses_ids
     }
 
-    /// Call for each message in turn, with the ids of the subscriptions that brought it. Returns `None` if it is a copy of an earlier one.
-    pub(super) fn came(&mut self, message: &Publication, filters: &[usize], now: Time) -> Option<Ids> {
+    /// Call for each message in turn, with the filters that brought it. Returns `None` if it is a copy of an earlier one.
+    pub(super) fn came(&mut self, message: &Publication, filters: Filters, now: Time) -> Option<Ids> {
+        // Only its subscription's id shows that one is a copy.
+        let unless_copy = |ids: Ids, is_copy: bool| {
+            (!is_copy || filters.ids.is_empty()).then_some(Ids { may_be_copy: is_copy, ..ids })
+        };
+        let (queued_from, checksum) = (self.saved.backlog.came(now), checksum_of(&message.topic, &message.payload));
         let Some(id) = message.packet_id else {
-            return (!self.saved.originals.is_copy(message, filters)).then(Ids::default);
+            // It never comes again, but another depot may have been sent it too. No broker has kept it from before this connection.
+            let Connection { began_at, unnumbered: id, .. } = &mut self.connection;
+            let (queued_from, hash) = (queued_from.map(|it| it.max(*began_at)), short(checksum));
+            *id = id.wrapping_sub(1);
+            let untimed = MessageId::Delivery { id: *id, hash, is_marked: false, settled_to: 0, at: now, queued_from };
+            let is_copy = self.saved.is_copy(message, filters, (queued_from.unwrap_or(now), now));
+            return unless_copy(Ids { untimed, ..Ids::default() }, is_copy);
         };
         let (at, Redeliveries { saved, connection, .. }) = (now.max(self.earliest), &mut *self);
-        let (checksum, is_marked) = (checksum_of(&message.topic, &message.payload), message.is_marked);
+        let is_marked = message.is_marked;
         let mut count = connection.counts.iter().rev().find_map(|it| it.get(&(id, checksum)).copied()).unwrap_or(0);
         if !is_marked {
             saved.reuses_ids |= connection.last_id.replace(id).is_some_and(|last| id <= last && last < u16::MAX / 2);
@@ -128,16 +178,16 @@ impl Redeliveries {
         let own = saved.ids_settled_to.get(&id).filter(|_| is_marked);
         let settled_to = own.map_or(saved.settled_to, |&it| it.max(saved.settled_to));
         let known = saved.verdicts.remove(&id).filter(|it| is_marked && it.0 == checksum && it.1 > settled_to);
-        let may_be_copied = filters.iter().any(|it| it & ANY_OVERLAP != 0);
-        let verdict = known.map(|it| it.2).or_else(|| may_be_copied.then(|| saved.originals.is_copy(message, filters)));
+        let judge = || saved.is_copy(message, filters, (queued_from.unwrap_or(now), now));
+        let verdict = known.map(|it| it.2).or_else(|| filters.may_overlap().then(judge));
         saved.verdicts.extend(verdict.map(|is_copy| (id, (checksum, at, is_copy))));
         self.has_unsaved_verdicts |= verdict.is_some();
         self.is_outdated |= self.saved.reuses_ids;
         self.earliest = at;
         let hash = short(checksum);
         let timed = MessageId::Packet { id, hash: hash.wrapping_add(count) };
-        (verdict != Some(true))
-            .then_some(Ids { timed, untimed: MessageId::Delivery { id, hash, is_marked, settled_to, at } })
+        let untimed = MessageId::Delivery { id, hash, is_marked, settled_to, at, queued_from };
+        unless_copy(Ids { timed, untimed, may_be_copy: false }, verdict == Some(true))
     }
 
     /// Call when a message has been read whose repeat or copy only its ids would show.
@@ -145,27 +195,32 @@ impl Redeliveries {
         (self.is_in_use, self.connection.wants_ping) = (true, true);
     }
 
-    /// Call when all that have come are acknowledged, which must be before the next ping.
-    pub fn acknowledged(&mut self) {
+    /// Call when all that have come are acknowledged, which must be before the next ping. Call [often](super::backlog::FREE_EVERY), though none has.
+    pub fn acknowledged(&mut self, now: Time) {
+        self.saved.backlog.note_free(now);
         if let Some(round) = self.connection.round.take() {
             self.earliest = round.at + 1;
             self.connection.unsettled.push_back((self.connection.pings_sent + 1, round));
         }
     }
 
-    pub fn wants_ping(&self) -> bool {
-        let Connection { wants_ping, unsettled, pings_sent, .. } = &self.connection;
+    pub fn wants_ping(&self, now: Time) -> bool {
+        let Connection { wants_ping, unsettled, pings_sent, pings_answered, .. } = &self.connection;
+        let mut wanted = self.to_be_saved_past.into_iter().chain([self.wanted_past]);
         *wants_ping && unsettled.back().is_some_and(|it| it.0 > *pings_sent)
+            || pings_answered == pings_sent && wanted.any(|it| self.saved.backlog.wants_ping(now, it))
     }
 
-    pub fn ping_sent(&mut self) {
+    pub fn ping_sent(&mut self, now: Time) {
         self.connection.pings_sent += 1;
+        self.saved.backlog.ping_sent(self.connection.pings_sent, now);
         self.connection.wants_ping &= self.connection.round.is_some();
     }
 
-    pub fn ping_answered(&mut self) {
+    pub fn ping_answered(&mut self, now: Time) {
         let Redeliveries { saved, connection, .. } = self;
         connection.pings_answered = connection.pings_sent.min(connection.pings_answered + 1);
+        saved.backlog.ping_answered(connection.pings_answered, now);
         while let Some((_, round)) = connection.unsettled.pop_front_if(|it| it.0 <= connection.pings_answered) {
             for id in round.repeats {
                 saved.ids_settled_to.entry(id).and_modify(|it| *it = round.at.max(*it)).or_insert(round.at);
@@ -191,7 +246,9 @@ impl Redeliveries {
 
     /// What is settled matters at once only if the broker uses ids again at once. Another takes thousands of messages to come round.
     pub fn needs_tidying(&self) -> bool {
+        let (saved, to) = (self.saved_to, self.caught_up_to());
         self.is_in_use && self.is_outdated && (self.saved.reuses_ids || self.has_aged)
+            || self.to_be_saved_past.is_some_and(|it| (saved..to).contains(&it) || to > saved + BACKLOG_SAVED_EVERY)
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -200,7 +257,7 @@ impl Redeliveries {
 
     /// A failure to tidy is put right by the next save.
     pub fn note_save(&mut self, has_worked: bool) {
-        (self.is_outdated, self.has_aged) = (false, false);
+        (self.is_outdated, self.has_aged, self.saved_to) = (false, false, self.caught_up_to());
         self.has_unsaved_verdicts &= !has_worked;
     }
 }
@@ -235,7 +292,7 @@ mod tests {
     }
 
     fn stamp(known: &mut Redeliveries, message: Publication) -> Stamp {
-        Stamp { id: known.came(&message, &[], 1000).unwrap().untimed, ..Stamp::default() }
+        Stamp { id: known.came(&message, Filters::default(), 1000).unwrap().untimed, ..Stamp::default() }
     }
 
     fn after_a_restart(known: &Redeliveries) -> Redeliveries {
@@ -249,18 +306,18 @@ mod tests {
     /// It has acknowledged a message with the id 7, and only an earlier ping has been answered.
     fn after_one_message() -> (Redeliveries, Stamp) {
         let mut known = Redeliveries::default();
-        known.ping_sent();
+        known.ping_sent(1000);
         let first = stamp(&mut known, pulse(7, false));
         known.note_use();
-        known.acknowledged();
-        known.ping_answered();
+        known.acknowledged(1000);
+        known.ping_answered(1000);
         (known, first)
     }
 
     fn settle(known: &mut Redeliveries) {
-        known.acknowledged();
-        known.ping_sent();
-        known.ping_answered();
+        known.acknowledged(1000);
+        known.ping_sent(1000);
+        known.ping_answered(1000);
     }
 
     #[test]
@@ -270,9 +327,16 @@ mod tests {
         assert!(is_repeat(&known, pulse(7, true)));
         assert!(!is_repeat(&known, pulse(7, false)));
         assert!(!is_repeat(&known, Publication { payload: "0".into(), ..pulse(7, true) }));
-        assert!(known.wants_ping());
+        assert!(known.wants_ping(1000));
         settle(&mut known);
         assert!(!is_repeat(&known, pulse(7, true)));
+    }
+
+    #[test]
+    fn a_message_at_qos_0_is_no_repeat_and_has_waited_only_on_this_connection() {
+        let mut known = after_a_restart(&Redeliveries::default());
+        let [first, second] = [(); 2].map(|()| stamp(&mut known, Publication { packet_id: None, ..pulse(0, false) }));
+        assert!(!first.is_of_same(&second) && Stamp { time: 9000, ..first }.waited_from() == Some(2000));
     }
 
     #[test]
@@ -305,8 +369,13 @@ mod tests {
             for (first, last, is_again) in [(1, seen, false), (acknowledged + 1, 6, true)] {
                 known = after_a_restart(&known);
                 for no in first..=last {
-                    let is_copy =
-                        known.came(&pulse(no, is_again && no <= seen), &[ids[usize::from(no % 2)]], 0).is_none();
+                    let is_copy = known
+                        .came(
+                            &pulse(no, is_again && no <= seen),
+                            Filters { ids: &[ids[usize::from(no % 2)]], unnamed: 0 },
+                            0,
+                        )
+                        .is_none();
                     assert_eq!(is_copy, no % 2 == 0, "{no}, after {seen} and {acknowledged}");
                 }
             }

@@ -117,13 +117,19 @@ fn ids_of(message: &Message, keys: &HashMap<u64, (u64, u32)>, counts: &mut HashM
             let (id, hash) = ((old >> 32) as u16, short(checksum_of(topic.as_bytes(), part.text.as_bytes())));
             let count = *counts.entry(old).and_modify(|it| *it = it.wrapping_add(message.is_new.into())).or_insert(0);
             // A repeat was given the first one's time.
-            let untimed =
-                MessageId::Delivery { id, hash, is_marked: false, settled_to: 0, at: message.time.unwrap_or(0) };
-            Ids { timed: MessageId::Packet { id, hash: hash.wrapping_add(count) }, untimed }
+            let untimed = MessageId::Delivery {
+                id,
+                hash,
+                is_marked: false,
+                settled_to: 0,
+                at: message.time.unwrap_or(0),
+                queued_from: None,
+            };
+            Ids { timed: MessageId::Packet { id, hash: hash.wrapping_add(count) }, untimed, may_be_copy: false }
         }
         (Some(old), ..) => {
             let (key, body) = keys.get(&old).copied().unwrap_or((old, 0));
-            Ids { timed: MessageId::Key { key, body }, untimed: MessageId::Key { key, body } }
+            Ids { timed: MessageId::Key { key, body }, untimed: MessageId::Key { key, body }, may_be_copy: false }
         }
     }
 }

@@ -266,8 +266,8 @@ impl Inbox {
 impl Ids {
     /// A kept message has an id even if its sender gave none, so that it counts once however often the inbox is read.
     pub(crate) fn or_drawn(self, number: u32, at: Time) -> Ids {
-        let (id, hash) = (number as u16, (number >> 16) as u16);
-        let untimed = MessageId::Delivery { id, hash, is_marked: false, settled_to: 0, at };
-        if self == Ids::default() { Ids { timed: MessageId::Packet { id, hash }, untimed } } else { self }
+        let or = |own, drawn| if own == MessageId::None { drawn } else { own };
+        let timed = MessageId::Packet { id: number as u16, hash: (number >> 16) as u16 };
+        Ids { timed: or(self.timed, timed), untimed: or(self.untimed, MessageId::drawn(number, at)), ..self }
     }
 }

@@ -39,6 +39,7 @@ impl State {
         let entry = &self.catalog.depots[at as usize];
         let name = |no: SensorNo| &entry.sensors[usize::from(no)].name;
         let stays = entry.stays.iter().filter(|(no, _)| sensor.is_none_or(|it| name(it) == name(**no)));
+        let stays = stays.filter(|(_, stay)| stay.left.as_ref().is_none_or(|left| !self.is_released(at, left.version)));
         for id in BTreeSet::from_iter(stays.flat_map(|(_, stay)| stay.earlier.keys().copied())) {
             let last = self.last_departure(id);
             if id == at || self.is_released(id, last) {

@@ -1,6 +1,6 @@
 //! A request with a key counts once, though it comes again to a new disk.
 
-use tiertrack_depot::{Dating, Incoming, Origin, Sending, Sent, TooWide};
+use tiertrack_depot::{Dating, Incoming, Origin, Receipt, Sending, Sent, TooWide};
 use tiertrack_query::MessageId;
 
 use super::fixtures::{COLD, DEPOT, START, WIPE, hushed, play, read, source};
@@ -12,11 +12,15 @@ use crate::world::World;
 
 /// Sends it, with no time, at the first moment at which the depot takes it. Returns whether it was accepted as new.
 fn send_with_a_key(world: &mut World) -> bool {
+    send_untimed(world, 1, ("s1-0", 0)).accepted == 1
+}
+
+pub(super) fn send_untimed(world: &mut World, key: u64, (sensor, value): (&str, i64)) -> Receipt {
     world.has_own_checker = true;
-    let id = MessageId::Key { key: 1, body: 2 };
+    let id = MessageId::Key { key, body: 2 };
     for _ in 0..60_000 {
-        let (site, sent) = (&mut world.sites[1], &[Sent { id, place: 0, dating: Dating::OnArrival }]);
-        let items = &mut [Ok(Incoming { sensor: "s1-0", time: 0, value: 0 })];
+        let (site, sent) = (&mut world.sites[1], &[Sent { id, dating: Dating::OnArrival, ..Sent::default() }]);
+        let items = &mut [Ok(Incoming { sensor, time: 0, value })];
         let sending = Sending {
             origin: Origin::Gateway,
             items,
@@ -26,7 +30,7 @@ fn send_with_a_key(world: &mut World) -> bool {
             is_history: false,
         };
         if let Ok(receipt) = site.process.as_mut().unwrap().take(site.clock.now(world.now), sending) {
-            return receipt.accepted == 1;
+            return receipt;
         }
         world.run_for(1).unwrap();
     }

@@ -165,6 +165,20 @@ fn a_moved_sensor_sounds_its_siren_though_a_fast_clock_has_dated_its_move_tomorr
     }
 }
 
+/// They are pending, since each may repeat one that the old depot has had.
+#[test]
+fn a_moved_sensors_first_requests_without_times_sound_its_siren_while_its_old_depot_is_away() {
+    let mut world = hushed(Plan { has_staff: true, ..plan() });
+    put_rule(&mut world, 5000);
+    after(&mut world, Action::cut(OLD, None), 0);
+    move_truck(&mut world, (0, 1), 10_000);
+    for (key, (value, open)) in (1..).zip([(WARM, 0), (WARM, 1), (COLD, 0)]) {
+        assert_eq!(super::keyed_requests::send_untimed(&mut world, key, ("s0-0", value)).pending, 1);
+        world.run_for(6000).unwrap();
+        assert_eq!(world.sites[1].listing().unwrap().excursions().filter(|it| it.extent.end.is_none()).count(), open);
+    }
+}
+
 /// Every other reading of a memory is warm, and the new depot has a later one. Says how many excursions are listed.
 fn upload_after_a_move(depot: usize, phase: i64) -> usize {
     let mut world = network(true);

@@ -19,16 +19,22 @@ use crate::plan::Plan;
 use crate::sensors::Temper;
 use crate::world::World;
 
-/// The new depot has kept a dump, and the old one is cut off.
+const WAITED: i64 = 5000;
+
+/// The new depot has kept a dump for so long, and the old one is cut off.
 fn waiting() -> (World, Vec<(Time, i64)>) {
-    let mut world = hushed(Plan { true_clocks: false, ..plan() });
+    waiting_in(Plan { true_clocks: false, ..plan() })
+}
+
+fn waiting_in(plan: Plan) -> (World, Vec<(Time, i64)>) {
+    let mut world = hushed(plan);
     let dump = dump(&world);
     send(&mut world, 0, &dump[..4]);
     after(&mut world, Action::cut(OLD, None), 1000);
     move_truck(&mut world, (0, 1), 5000);
     after(&mut world, Action::Backup { depot: 1 }, 0);
     send(&mut world, 1, &dump);
-    world.run_for(5000).unwrap();
+    world.run_for(WAITED).unwrap();
     (world, dump)
 }
 
@@ -163,8 +169,8 @@ fn a_value_that_is_pending_rejects_none_that_may_have_counted_and_the_first_stil
 
 #[test]
 fn a_loss_of_pending_readings_is_dated_before_they_were_logged() {
-    let (mut world, _) = waiting();
-    let logged_by = world.sites[1].log().tip().facts.pending.since().unwrap();
+    let (mut world, _) = waiting_in(Plan { true_clocks: true, ..plan() });
+    let logged_by = now(&world) - WAITED;
     world.run_for(60_000).unwrap();
     assert_eq!(tallies(&world)[1], (0, 10));
     wipe(&mut world, 1, true);
@@ -195,7 +201,7 @@ fn a_loss_of_an_old_images_own_readings_is_dated_before_they_were_logged() {
 }
 
 /// Gives the order as the API does, and returns the depot's answer.
-fn accept(world: &mut World) -> PendingList {
+pub(super) fn accept(world: &mut World) -> PendingList {
     let (depot, action, chosen) =
         (NEW.name(), PendingAction::Accept, Chosen { sensor: None, from: 0, to: END_OF_TIME });
     let change = Change::SettlePending { depot: depot.clone(), action, chosen: chosen.clone() };

@@ -1,7 +1,7 @@
 //! Runs among the readings that wait for a depot's clock, or for the depot that their sensor came from.
 //!
 //! A depot that boots with a slow clock and no uplink keeps true readings as pending, since they seem to be from the future. So does one that
-//! has been given a sensor, up to `moved_at`, which a fast clock at the old depot can put days ahead. Its siren must not wait for them to count.
+//! has been given a sensor, up to `moved_at`, which a fast clock at the old depot can put days ahead, and later if they may be repeats. Its siren must not wait for them to count.
 //! So a run that they show is listed meanwhile, under the id that it will then have.
 //!
 //! While they are the last that their sensor has sent, they are the newest word of it whatever their dates. So they also end an excursion,
@@ -9,7 +9,9 @@
 
 use tiertrack_protocol::Now;
 use tiertrack_protocol::timing::READING_AHEAD;
-use tiertrack_query::{Extent, Extremes, Follower, Log, Logged, Monitor, RunEnd, SensorNo, Time, explained_with};
+use tiertrack_query::{
+    Doubt, Extent, Extremes, Follower, Log, Logged, Monitor, RunEnd, SensorNo, Time, explained_with,
+};
 
 use super::{LocalExcursion, Record};
 use crate::Depot;
@@ -62,7 +64,10 @@ impl<L: Log> Depot<L> {
         let may_be_true = self.newest_counted(sensor).map_or(0, |it| it.time + 1)
             ..=self.clock.doubtful(now).end.saturating_add(READING_AHEAD.as_millis());
         let came = self.latest_stay(self.name_of(sensor)).and_then(|stay| stay.came);
-        let pending = self.pending.within(sensor, may_be_true).filter(move |it| it.was_ahead || Some(it.time) <= came);
+        let pending = self
+            .pending
+            .within(sensor, may_be_true)
+            .filter(move |it| it.doubt.is_of_clock() || it.doubt == Doubt::Move || Some(it.time) <= came);
         pending.map(|it| Logged { logged_at: it.kept_at, time: it.time, value: it.value })
     }
 

@@ -11,14 +11,14 @@ use super::scene::Scene;
 use crate::action::Action;
 use crate::roster::Node;
 
-const SITE: Node = Node::Depot(0);
+pub const SITE: Node = Node::Depot(0);
 
-fn all_at(place: Option<(usize, usize)>) -> Placing {
+pub fn all_at(place: Option<(usize, usize)>) -> Placing {
     Placing { devices: [place; WAYS.len()], mappings: 0 }
 }
 
 /// The times and values that count at the first depot.
-fn counted(scene: &Scene) -> Vec<(Time, i64)> {
+pub fn counted(scene: &Scene) -> Vec<(Time, i64)> {
     counted_in(&scene.world, 0, scene.world.sites[0].log()).unwrap().iter().map(|it| (it.time, it.value)).collect()
 }
 
@@ -139,30 +139,6 @@ fn the_inbox_is_emptied_only_once_the_depot_would_have_heard() {
     assert_eq!(files(&mut scene), 1);
     scene.run_for(90_000).unwrap();
     assert_eq!(files(&mut scene), 0);
-}
-
-/// The second depot is cut off from before the device comes until after it has gone on.
-fn repeat_at_a_depot_that_is_cut_off(is_moved_on: bool) {
-    let mut scene = Scene::new(0, all_at(Some((0, 0)))).unwrap();
-    scene.act(Action::cut(Node::Depot(1), None)).unwrap();
-    for way in [Way::Keyed, Way::Frames] {
-        let (now, message) = (scene.now(), scene.send(way, 1, scene.now()));
-        scene.send_again(message, 10_000, now + 10_000);
-    }
-    scene.run_for(5000).and_then(|()| scene.apply(all_at(Some((1, 1))))).unwrap();
-    scene.run_for(10_000).and_then(|()| scene.apply(all_at(Some((1 + usize::from(is_moved_on), 1))))).unwrap();
-    scene.finish().unwrap();
-}
-
-#[test]
-fn a_repeat_that_was_kept_at_the_next_depot_counts_once() {
-    repeat_at_a_depot_that_is_cut_off(false);
-}
-
-#[test]
-#[should_panic(expected = "a message counts too often")]
-fn known_issue_a_kept_repeat_counts_again_if_its_sensor_is_moved_twice_in_one_outage() {
-    repeat_at_a_depot_that_is_cut_off(true);
 }
 
 /// Posts each group of times and values under no id, with a restart before each.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tiertrack_depot::{IntakeError, Receipt};
+use tiertrack_intake::broker::copies::Filters;
 use tiertrack_intake::broker::{Listener, Publication, Received};
 use tiertrack_intake::{Delivery, Files, Form, Intake, MemoryFiles};
 
@@ -70,7 +71,9 @@ impl Door {
 
     pub fn receive(&mut self, site: &Site, at: Instant, (message, publication): (usize, Publication)) {
         if let (Some((_, _, listener)), Some(depot), Some(held)) = (&mut self.running, &site.process, &mut self.held) {
-            held.extend(listener.came(publication, &[], depot.date(site.clock.now(at))).map(|it| (message, it)));
+            held.extend(
+                listener.came(publication, Filters::default(), depot.date(site.clock.now(at))).map(|it| (message, it)),
+            );
         }
     }
 
@@ -83,13 +86,15 @@ impl Door {
         };
         let (now, all) = (site.clock.now(at), Vec::from_iter(held.iter().map(|it| it.1.clone())));
         if all.is_empty() {
+            listener.follow(intake.vocabulary(), depot.date(now));
+            listener.redeliveries.acknowledged(depot.date(now));
             return Ok(Vec::new());
         }
         let group = listener.read(&all, intake.vocabulary(), depot.date(now));
         save(listener, &self.files);
         let receipt = intake.take(depot, now, &group.delivery)?.receipt;
         let troubles = listener.troubles(&all, group, receipt).0;
-        listener.redeliveries.acknowledged();
+        listener.redeliveries.acknowledged(depot.date(now));
         Ok(held
             .drain(..)
             .zip(troubles)
@@ -98,10 +103,12 @@ impl Door {
     }
 
     /// A ping goes after the acknowledgements, and is answered. The broker has nothing more if it `is_quiet`.
-    pub fn ping(&mut self, site: &mut Site, is_quiet: bool) {
+    pub fn ping(&mut self, site: &mut Site, at: Instant, is_quiet: bool) {
         if let (Some((_, intake, listener)), Some(depot)) = (&mut self.running, &mut site.process) {
-            listener.redeliveries.ping_sent();
-            listener.redeliveries.ping_answered();
+            let now = depot.date(site.clock.now(at));
+            listener.redeliveries.ping_sent(now);
+            listener.redeliveries.ping_answered(now);
+            depot.note_caught_up(listener.redeliveries.caught_up_to());
             save(listener, &self.files);
             if is_quiet {
                 depot.note_queue_taken(intake.vocabulary().last_move);

@@ -6,8 +6,11 @@ mod broker;
 mod cases;
 mod devices;
 mod door;
+mod earlier;
 mod oracle;
 mod scene;
+mod two_depots;
+mod two_disks;
 
 use anyhow::Result;
 use fastrand::Rng;
@@ -38,7 +41,7 @@ fn run(seed: u64) -> Result<()> {
         crashes_brokers: one_in(4),
     };
     (scene.is_shared, scene.losses) = (one_in(2), if one_in(3) { 0 } else { 10 });
-    scene.excuses_known_issues = true;
+    scene.shares_untimed = seed % 3 == 1;
     // Without times, a broker that does both leaves nothing to go by.
     scene.brokers.iter_mut().for_each(|broker| broker.reuses_ids = !harshness.crashes_brokers && one_in(3));
     scene.world.note(format_args!("== {harshness:?}"));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use anyhow::{Result, ensure};
-use tiertrack_query::{Log, Record, Time};
+use tiertrack_query::{Doubt, Log, Record, Time};
 
 use super::devices::Way;
 use crate::world::World;
@@ -22,14 +22,6 @@ pub enum Excuse {
     IdReused,
     /// A broker that had crashed sent it again with no mark, and it has no time. Or it forgot it.
     BrokerCrashed,
-    /// A known issue. It was sent again after a move, to a depot that kept it, and its device was changed again in that outage.
-    KeptAfterAMove,
-}
-
-impl Excuse {
-    fn lets_it_count_twice(self) -> bool {
-        matches!(self, Excuse::BrokerCrashed | Excuse::KeptAfterAMove)
-    }
 }
 
 pub struct Message {
@@ -73,14 +65,15 @@ pub fn counted_in(world: &World, depot: usize, log: &dyn Log) -> Result<Vec<Coun
     Ok(all)
 }
 
-/// The sensors and values that have been pending here. Those count under the labels of the moment at which they are judged.
-fn once_pending(world: &World, depot: usize) -> Result<Vec<(String, i64)>> {
+/// The sensors, values and times that have been pending here, each with its doubt.
+fn once_pending(world: &World, depot: usize) -> Result<Vec<((String, i64), Time, Doubt)>> {
     let (sensors, log) = (&world.control.state.catalog().depots[depot].sensors, world.sites[depot].log());
     let mut all = Vec::new();
     log.batches(-1, log.last_time().unwrap_or(-1), &mut |_, batch| {
         for record in &batch.others {
-            if let Record::Pending { reading, .. } = record {
-                all.push((sensors[usize::from(reading.sensor)].name.clone(), reading.value / 1000));
+            if let &Record::Pending { reading, doubt } = record {
+                let key = (sensors[usize::from(reading.sensor)].name.clone(), reading.value / 1000);
+                all.push((key, reading.time, doubt));
             }
         }
         ControlFlow::Continue(())
@@ -88,12 +81,21 @@ fn once_pending(world: &World, depot: usize) -> Result<Vec<(String, i64)>> {
     Ok(all)
 }
 
-/// Call once the network is at rest. `has_branches` says that a disk has been lost or cloned.
-pub fn check(world: &mut World, messages: &[Message], has_branches: bool) -> Result<()> {
+/// The sensors and values that wait here for an operator to say whether the depots share a broker.
+pub fn twins_at(world: &World, depot: usize) -> Result<Vec<(String, i64)>> {
+    let pending = tiertrack_depot::pending_in(world.sites[depot].log())?;
+    let twins = once_pending(world, depot)?.into_iter().filter(|it| it.2 == Doubt::Twin);
+    Ok(twins.filter(|twin| pending.iter().any(|it| it.1.time == twin.1)).map(|it| it.0).collect())
+}
+
+/// Call once the network is at rest. `has_branches` says that a disk has been lost or cloned. An operator discards the twins if one broker
+/// `is_shared` for messages without times, and otherwise accepts them.
+pub fn check(world: &mut World, messages: &[Message], has_branches: bool, is_shared: bool) -> Result<()> {
     let (sources, mut counted) = (world.control.answers(world.now, None)?.sources, BTreeMap::<_, Vec<_>>::new());
-    let mut pending = Vec::new();
+    let (mut pending, mut accepted) = (Vec::new(), Vec::new());
     for (depot, source) in sources.iter().enumerate() {
-        pending.extend(once_pending(world, depot)?);
+        pending.extend(once_pending(world, depot)?.into_iter().map(|it| it.0));
+        accepted.extend(twins_at(world, depot)?.into_iter().filter(|_| !is_shared));
         let own = counted_in(world, depot, world.sites[depot].log())?;
         ensure!(source.readings == own.len() as u64, "d{depot} has {} readings, but {source:?}", own.len());
         own.into_iter().for_each(|it| counted.entry((it.sensor.clone(), it.value)).or_default().push(it));
@@ -102,21 +104,16 @@ pub fn check(world: &mut World, messages: &[Message], has_branches: bool) -> Res
     messages.iter().for_each(|it| sent.entry((it.way.sensor(), it.value)).or_default().push(it));
     for (key, equal) in sent {
         let readings = counted.remove(&key).unwrap_or_default();
+        let count = readings.len() + accepted.iter().filter(|&it| *it == key).count();
         let least = equal.iter().filter(|it| it.is_owed && it.excuses.is_empty()).count();
-        let is_unbounded = equal.iter().flat_map(|it| &it.excuses).any(|it| it.lets_it_count_twice());
+        let is_unbounded = equal.iter().flat_map(|it| &it.excuses).any(|&it| it == Excuse::BrokerCrashed);
         let most = if is_unbounded { usize::MAX } else { equal.iter().filter(|it| it.may_count).count() };
         let times = Vec::from_iter(equal.iter().map(|it| it.sent_at));
-        ensure!(
-            readings.len() >= least,
-            "a message is lost: {key:?} was sent at {times:?}, and counts as {readings:?}"
-        );
-        ensure!(
-            readings.len() <= most,
-            "a message counts too often: {key:?} was sent at {times:?}, and counts as {readings:?}"
-        );
+        ensure!(count >= least, "a message is lost: {key:?} was sent at {times:?}, and counts as {readings:?}");
+        ensure!(count <= most, "a message counts too often: {key:?} was sent at {times:?}, and counts as {readings:?}");
         if let ([message], [reading]) = (&equal[..], &readings[..]) {
-            // Otherwise, only a reading that may repeat one from before a move has cause to wait.
-            let has_waited = (has_branches || !message.way.is_by_broker()) && pending.contains(&key);
+            // What another disk brings after its sensor has left is passed on.
+            let has_waited = has_branches && pending.contains(&key);
             let place = message.place.filter(|_| message.excuses.is_empty() && !has_waited);
             let is_right = place.is_none_or(|it| it == reading.place);
             ensure!(

@@ -41,9 +41,12 @@ pub struct Scene {
     pub brokers: Vec<Broker>,
     /// Every depot is sent what has a time of its own, as by one broker.
     pub is_shared: bool,
+    /// And what has none.
+    pub shares_untimed: bool,
     /// Of each sending and acknowledgement, in a hundred.
     pub losses: u32,
-    pub excuses_known_issues: bool,
+    /// This depot cannot reach its broker, until the end.
+    pub off_broker: Option<usize>,
     has_branches: bool,
     /// When each depot last came to its broker.
     connected_at: [Time; DEPOTS],
@@ -75,7 +78,8 @@ impl Scene {
             brokers,
             is_shared,
             losses,
-            excuses_known_issues: false,
+            shares_untimed: false,
+            off_broker: None,
             has_branches: false,
             connected_at: [0; DEPOTS],
             placings,
@@ -125,8 +129,8 @@ impl Scene {
         if !way.is_by_broker() {
             self.send_again(message, 0, time);
         }
-        for depot in (0..DEPOTS).filter(|&it| way.is_by_broker() && (it == own || self.is_shared && way == Way::Timed))
-        {
+        let is_shared = self.is_shared && way == Way::Timed || self.shares_untimed && way == Way::Untimed;
+        for depot in (0..DEPOTS).filter(|&it| way.is_by_broker() && (it == own || is_shared)) {
             self.brokers[depot].publish(message, way.sensor(), way.text(value, time, message));
         }
         message
@@ -265,10 +269,11 @@ impl Scene {
 
     fn serve_broker(&mut self, depot: usize) -> Result<()> {
         let (node, at) = (Node::Depot(depot), self.world.now);
-        let is_open = self.is_open(node);
+        let (is_open, is_off) = (self.is_open(node), self.off_broker == Some(depot));
+        self.door(node).held.take_if(|_| is_off);
         if self.door(node).held.is_none() {
             self.brokers[depot].disconnect();
-            if !is_open || self.rng.u32(0..10) > 0 {
+            if !is_open || is_off || self.rng.u32(0..10) > 0 {
                 return Ok(());
             }
             self.connected_at[depot] = self.now();
@@ -315,7 +320,7 @@ impl Scene {
         }
         if self.door(node).held.as_ref().is_some_and(Vec::is_empty) && self.rng.bool() {
             let is_quiet = self.brokers[depot].is_empty();
-            self.doors.entry(node).or_default().ping(self.world.site_mut(node), is_quiet);
+            self.doors.entry(node).or_default().ping(self.world.site_mut(node), at, is_quiet);
         }
         Ok(())
     }
@@ -363,7 +368,7 @@ impl Scene {
 
     /// Ends every fault, waits until all has been delivered and judged, and asks the oracle.
     pub fn finish(&mut self) -> Result<()> {
-        self.losses = 0;
+        (self.losses, self.off_broker) = (0, None);
         for depot in 0..DEPOTS {
             let disk = self.world.sites[depot].disk();
             (disk.fails_in_write, disk.spared_writes) = (None, 0);
@@ -379,7 +384,7 @@ impl Scene {
             let may_be_pending = self.now() > healed_at + 120_000 && self.placing().devices.contains(&None);
             let is_settled = |(depot, it): (usize, &tiertrack_protocol::answers::Source)| {
                 let log = self.world.sites[depot].log();
-                (it.pending == 0 || may_be_pending)
+                (it.pending as usize == oracle::twins_at(&self.world, depot).map_or(0, |it| it.len()) || may_be_pending)
                     && !it.stale
                     && it.covered_to >= log.tip().last_logged_at()
                     && log.gaps().is_empty()
@@ -391,7 +396,7 @@ impl Scene {
                 quiet_since = self.now();
             } else if self.now() > quiet_since + 15_000 {
                 self.excuse_those_at_changes();
-                return oracle::check(&mut self.world, &self.messages, self.has_branches);
+                return oracle::check(&mut self.world, &self.messages, self.has_branches, self.shares_untimed);
             }
         }
         let sources = self.world.control.answers(self.world.now, None)?.sources;
@@ -406,8 +411,6 @@ impl Scene {
             let changes = self.placings.windows(2).filter(|it| it[0].1.devices[way] != it[1].1.devices[way]);
             let times = Vec::from_iter(changes.map(|it| it[1].0).filter(|&it| it > sent_at - AROUND_A_CHANGE));
             self.messages[no].may_count |= times.iter().any(|it| (came_at..came_at + AROUND_A_CHANGE).contains(it));
-            let is_known_issue = self.excuses_known_issues && times.len() > 1 && times[0] <= came_at;
-            self.messages[no].excuses.extend(is_known_issue.then_some(Excuse::KeptAfterAMove));
         }
         for message in &mut self.messages {
             let (way, at) = (message.way as usize, message.arrived_at.unwrap_or(message.sent_at));

@@ -77,6 +77,8 @@ struct Shown {
     clock: AtomicI64,
     /// The same of [`Depot::date`].
     date: AtomicI64,
+    /// [`Depot::awaits_broker_to`], or zero.
+    awaits_broker_to: AtomicI64,
 }
 
 impl Shown {
@@ -205,6 +207,7 @@ impl DepotTask {
         self.unreported.set(self.depot.unconfirmed_rejections());
         self.shown.clock.store(ClockOffset::new(status.log_time, now.mono).as_millis(), Relaxed);
         self.shown.date.store(ClockOffset::new(self.depot.date(now), now.mono).as_millis(), Relaxed);
+        self.shown.awaits_broker_to.store(self.depot.awaits_broker_to().unwrap_or(0), Relaxed);
         let takes_readings = self.shown.warm.load(Relaxed) && self.depot.check_ready().is_ok();
         self.shown.takes_readings.store(takes_readings, Release);
         self.failed_at.take_if(|end| *end != self.depot.log().last_time());
@@ -306,6 +309,16 @@ impl Handle {
     /// See [`Depot::note_queue_taken`].
     pub async fn note_queue_taken(&self, fleet: Version) {
         self.call(move |task| task.depot.note_queue_taken(fleet)).await;
+    }
+
+    /// Tells the depot how far it has caught up with its broker, if it waits for that. Returns the time that it still waits for, if any.
+    pub async fn note_caught_up(&self, to: Time) -> Option<Time> {
+        let awaited = Some(self.shown.awaits_broker_to.load(Relaxed)).filter(|&it| it > 0)?;
+        if to < awaited {
+            return Some(awaited);
+        }
+        self.call(move |task| task.depot.note_caught_up(to)).await;
+        None
     }
 
     /// See [`Depot::list_loss`].

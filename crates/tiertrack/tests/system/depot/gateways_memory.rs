@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::measurements::{apply_mappings, values};
 use super::{logged, post};
-use crate::common::{Network, SENSORS, bare_client, eventually, now, succeeded, write_fleet};
+use crate::common::{Network, SENSORS, bare_client, eventually, now, succeeded, until, write_fleet};
 
 const MAPPINGS: &str =
     "door = { webhook = true, time = 'at', time_may_repeat = true, values = [{ path = 'v', sensor = 'door1' }] }
@@ -444,17 +444,22 @@ fn a_kept_message_counts_once_though_its_depot_restarts_before_the_other_passes_
     assert_eq!(["d1", "d2"].map(|depot| readings_once_settled(&network, depot)), [0, 2]);
 }
 
-/// While its file cannot be read, the kept reading cannot be logged. The other depot is meanwhile passing its own on.
+/// The new depot hears first. While its file cannot be read, the kept reading cannot be logged, and the other depot's own wait for that.
 #[test]
-fn a_kept_message_counts_once_though_the_other_depot_passes_its_own_on_first() {
+fn a_kept_message_counts_once_though_the_other_depot_is_first_to_offer_its_own() {
     let mut network = start();
     give_both_a_message_unheard(&mut network);
     let (file, away) = (inbox(&network), network.path("away"));
     fs::rename(&file, &away).and_then(|()| fs::create_dir(&file)).unwrap();
-    ["h1", "h2", "d1"].into_iter().for_each(|node| network.restart(node));
+    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+    until("d2 has heard", || {
+        fs::read_to_string(&network.node("d2").log).unwrap().contains("intake cannot use the disk")
+    });
+    network.restart("d1");
     network.await_source("d1", "has heard", |source| source["fleet"] == 1);
     let time = now() + 3000;
-    network.await_source("d1", "has offered them", |source| source["covered_to"].as_i64() > Some(time));
+    let source = network.await_source("d1", "has offered them", |source| source["covered_to"].as_i64() > Some(time));
+    assert_eq!(source["pending"], 2);
     fs::remove_dir(&file).and_then(|()| fs::rename(&away, &file)).unwrap();
     network.await_source("d2", "has been passed one", |source| source["readings"].as_u64() > Some(1));
     assert_eq!(["d1", "d2"].map(|depot| readings_once_settled(&network, depot)), [0, 2]);

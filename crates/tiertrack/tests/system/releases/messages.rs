@@ -1,4 +1,4 @@
-//! What release 0.5.0 remembered of messages in files beside the log is carried over.
+//! What earlier releases remembered of messages in files beside the log is carried over.
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -88,4 +88,18 @@ fn messages_that_release_0_5_had_taken_or_kept_count_once_after_the_upgrade() {
     let mut found = Vec::from_iter(logged(network).iter().map(without_time));
     found.sort();
     assert_eq!(found, ["door1=3", "door1=4", "meter=2", "new=6", "new=7", "probe=8", "pulse=5", "t1=1"]);
+}
+
+#[test]
+fn a_key_that_release_0_4_had_taken_counts_once_after_the_upgrade() {
+    let mut upgrade = Upgrade::of(&samples_folder().join("0.4.0/network"));
+    upgrade.start(&[&ROOTS[..], &HUBS, &DEPOTS].concat());
+    let network = &upgrade.network;
+    network.await_ready("d1");
+    let count = || logged(network).iter().filter(|row| row.starts_with("door1,")).count();
+    let before = count();
+    for (key, added) in [("first", 0), ("second", 1)] {
+        assert_eq!(deliver(network, "d1", "/write", Some(key), "door1 value=0"), 204);
+        assert_eq!(count(), before + added, "{key}");
+    }
 }

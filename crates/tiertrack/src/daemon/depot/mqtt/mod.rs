@@ -34,6 +34,8 @@ use anyhow::{Context, anyhow, ensure};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use rumqttc::{Packet, PubAck, Publish, QoS};
 use tiertrack_depot::IntakeError;
+use tiertrack_intake::broker::backlog::FREE_EVERY;
+use tiertrack_intake::broker::copies::Filters;
 use tiertrack_intake::broker::{Listener, Publication, Received};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -81,9 +83,8 @@ pub fn subscribe(
 ) -> std::io::Result<impl Future<Output = ()> + use<>> {
     let (spool, files) = (old_spool::Part::all(data)?, Arc::new(Folder(data.into())));
     let listener = unreadable::outwait(|| Listener::open(&*files, broker.topics.clone(), broker.own_topic.clone()))?;
-    let (twins, unkept, has_old_readings, is_failing) = Default::default();
-    let store =
-        Store { task: task.clone(), listener, files, dead_letters, twins, has_old_readings, unkept, is_failing };
+    let (unkept, has_old_readings, is_failing) = Default::default();
+    let store = Store { task: task.clone(), listener, files, dead_letters, has_old_readings, unkept, is_failing };
     let subscriptions = Subscriptions::new(broker.topics.clone(), data);
     let spool = old_spool::take_all(spool, task.clone());
     Ok(futures_util::future::join(spool, keep_connected(broker, task, store, subscriptions)).map(drop))
@@ -181,10 +182,6 @@ async fn session(
     // The acknowledgements of what is held, and its size.
     let (mut unsent, mut held_bytes) = (Vec::new(), 0);
     loop {
-        for topic in std::mem::take(&mut store.twins).into_iter().filter(|topic| subscriptions.may_copy(topic)) {
-            let why = "a message without a time may have counted twice, since two filters match it and the broker lacks MQTT 5";
-            task.note_malformed(why.to_owned(), topic).await;
-        }
         let vocabulary = store.vocabulary().await;
         if version_5 == Version5::Needless && !subscriptions.are_for(&vocabulary) {
             ensure!(subscriptions.version_5(&vocabulary) == Version5::Needless, WantsIds);
@@ -208,8 +205,8 @@ async fn session(
             .context("the broker stopped reading")?
             .map_err(hung_up_if_reset)?;
 
-        // It wakes now and then, to see whether the mappings have changed.
-        let wake_at = ping_at.min(Instant::now() + RETRY / 2);
+        // It wakes now and then, to see whether the mappings have changed, and whether it has been held up.
+        let wake_at = ping_at.min(Instant::now() + Duration::from_millis(FREE_EVERY.unsigned_abs()));
         let receiving = receive(&mut connection, subscriptions, store, &mut queue_end, &mut lent);
         let mut has_retained = false;
         if held_bytes >= MOST_HELD {
@@ -251,7 +248,7 @@ async fn session(
                 subscriptions.retained_are_taken();
             }
             store.listener.set_queue(Instant::now() < queue_ends_at);
-            store.listener.redeliveries.acknowledged();
+            store.listener.redeliveries.acknowledged(task.date());
             replies.append(&mut unsent);
             held_bytes = 0;
         } else {
@@ -265,7 +262,10 @@ async fn session(
         if goes_on && queue_end.goes_on(Instant::now(), last_move) || queue_end.taken != queue_taken {
             task.note_queue_taken(queue_end.taken).await;
         }
-        let now = Instant::now();
+        let caught_up_to = store.listener.redeliveries.caught_up_to();
+        let awaited = [task.note_caught_up(caught_up_to).await, subscriptions.note_caught_up(caught_up_to)];
+        store.listener.redeliveries.catch_up_past(awaited.into_iter().flatten().min().unwrap_or(0));
+        let (now, date) = (Instant::now(), task.date());
         if now >= check_at {
             ensure!(heard || held_bytes >= MOST_HELD, "the broker fell silent");
             (ping_at, check_at, heard) = (now, now + KEEP_ALIVE / 2, false);
@@ -273,10 +273,10 @@ async fn session(
                 store.listener.redeliveries.age();
             }
         }
-        if now >= ping_at || store.listener.redeliveries.wants_ping() || queue_end.wants_ping(now, last_move) {
+        if now >= ping_at || store.listener.redeliveries.wants_ping(date) || queue_end.wants_ping(now, last_move) {
             ping_at = now + terms.keep_alive / 2;
             queue_end.ping_sent(now, last_move);
-            store.listener.redeliveries.ping_sent();
+            store.listener.redeliveries.ping_sent(date);
             replies.push(Outgoing::Plain(Packet::PingReq));
         }
     }
@@ -330,7 +330,8 @@ async fn receive(
                 // A retained message of a topic that the session had is a copy of one that it gets anyway. If it jumped the
                 // queue, the older readings behind it would be rejected.
                 let is_wanted = !(message.retain && subscriptions.had(&message));
-                if let Some(mut own) = listener.came(publication(message), &ids, task.date()) {
+                let filters = Filters { ids: &ids, unnamed: subscriptions.unnamed_matches(&message) };
+                if let Some(mut own) = listener.came(publication(message), filters, task.date()) {
                     received.has_retained |= own.message.is_retained;
                     own.trouble = is_oversized.then(|| format!("the message is over {} KiB", MAX_PACKET >> 10));
                     received.messages.extend(is_wanted.then_some(own));
@@ -339,9 +340,9 @@ async fn receive(
             Ok(Frame::Other(Packet::SubAck(reply))) => {
                 received.messages.extend(subscriptions.answered(Instant::now(), &reply));
             }
-            Ok(Frame::Other(Packet::UnsubAck(reply))) => subscriptions.unsubscribed(reply.pkid),
+            Ok(Frame::Other(Packet::UnsubAck(reply))) => subscriptions.unsubscribed(reply.pkid, task.date()),
             Ok(Frame::Other(Packet::PingResp)) => {
-                listener.redeliveries.ping_answered();
+                listener.redeliveries.ping_answered(task.date());
                 queue_end.ping_answered();
             }
             Ok(Frame::Other(Packet::PubAck(reply))) => lent.answered(reply.pkid, Ok(())),

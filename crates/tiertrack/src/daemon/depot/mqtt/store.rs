@@ -22,8 +22,6 @@ pub struct Store {
     pub listener: Listener,
     pub files: Arc<dyn Files>,
     pub dead_letters: DeadLetters,
-    /// The topics of messages without times that were just like the one before them.
-    pub twins: Vec<String>,
     /// It has taken a reading that is dated before the last move away from here, so the broker's queue may go on.
     pub has_old_readings: bool,
     /// Dead letters that the disk had no room for: the latest `MAX_GROUP`.
@@ -65,7 +63,10 @@ impl Store {
                 outcome => break (group, outcome.map_err(|it| it.0)?.0),
             }
         };
-        self.twins.append(&mut group.twins);
+        for topic in std::mem::take(&mut group.copied) {
+            let why = "a message without a time is pending, since two filters match it and the broker lacks MQTT 5, so it may be a copy";
+            self.task.note_malformed(why.to_owned(), topic).await;
+        }
         self.has_old_readings |= group.has_old_readings;
         // A long queue would otherwise be dated further and further ahead, until it was rejected for that.
         let rest = (lead - MOST_LEAD).min(Duration::from_millis(receipt.accepted as i64));

@@ -34,8 +34,9 @@ fn each_counts_once_after_the_depots_disk_is_lost() {
     assert_eq!(pulses_logged_after(|network, _| network.wipe("d1")), 10);
 }
 
-/// The broker has only MQTT 3.1.1, refuses `#`, and sends a copy for each filter. Returns what the depot has logged and rejected.
-fn after_copies_without_ids() -> (usize, String) {
+/// The broker has only MQTT 3.1.1, refuses `#`, and sends a copy for each filter. Two pulses would be the same bytes, so an operator says which.
+#[test]
+fn copies_count_once_at_a_broker_that_lacks_mqtt_5_and_refuses_a_filter_for_all_topics() {
     let mut network = with_two_filters_for_one_topic();
     let listener = stand_in_for_broker(&mut network);
     let mut stream = accept_session(&listener, &mut Vec::new());
@@ -47,19 +48,12 @@ fn after_copies_without_ids() -> (usize, String) {
     }
     stream.write_all(&bytes).unwrap();
     (0..2).for_each(|_| serve_until_acknowledged(&mut stream));
-    (logged(&network).len(), network.api("d1").get("/api/v1/rejections").unwrap().to_string())
-}
-
-#[test]
-fn what_may_be_copies_without_ids_raise_an_alarm() {
-    let rejections = after_copies_without_ids().1;
-    assert!(rejections.contains("may have counted twice"), "{rejections}");
-}
-
-/// Two copies are then the same bytes as two pulses.
-#[test]
-fn copies_count_twice_at_a_broker_that_lacks_mqtt_5_and_refuses_a_filter_for_all_topics() {
-    assert_eq!(after_copies_without_ids().0, 2);
+    assert_eq!(logged(&network).len(), 1);
+    let rejections = network.api("d1").get("/api/v1/rejections").unwrap().to_string();
+    assert!(rejections.contains("may be a copy") && rejections.contains("dock/door"), "{rejections}");
+    network.await_source("d1", "has one pending", |source| source["readings"] == 1 && source["pending"] == 1);
+    succeeded(network.cli("r1", &["pending", "accept", "d1"]));
+    network.await_source("d1", "has both", |source| source["readings"] == 2 && source["pending"] == 0);
 }
 
 #[test]

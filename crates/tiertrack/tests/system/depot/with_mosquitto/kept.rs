@@ -13,11 +13,23 @@ fn apply_files(network: &Network, files: &[(&str, &str)]) {
     succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
 }
 
-/// To wait a millisecond for each of its readings would take 40 s.
+/// The depot starts with a kept message that release 0.5.0 dated ahead, as after a long queue. To wait a millisecond for each reading that
+/// follows would take 40 s.
 #[test]
 fn a_busy_device_that_the_depot_lacks_does_not_hold_back_its_sensors() {
     let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    network.kill("d1");
+    let time = now() + 58_000;
+    let stranger = json!({"sensor": "motor/t", "time": time, "value": 4, "dating": "OnArrival"});
+    let parts = json!([{"text": r#"{"t": 4}"#, "strangers": [stranger], "judged": []}]);
+    let form = json!({"Published": ["zigbee2mqtt/motor", []]});
+    let record = json!({"Kept": [now(), [{"time": time, "form": form, "fleet": 0, "parts": parts}]]});
+    let line = format!("\n{:08x} {record}", crc32fast::hash(record.to_string().as_bytes()));
+    fs::write(network.node("d1").data.join("strangers"), line).unwrap();
     let (mut broker, began) = (Mosquitto::start(&mut network, false), Instant::now());
+    let inbox = fs::read_dir(&network.node("d1").data).unwrap().map(|it| it.unwrap().path());
+    let mut inbox = inbox.filter(|it| it.to_string_lossy().contains("/inbox.0."));
+    assert!(fs::read_to_string(inbox.next().unwrap()).unwrap().contains(&time.to_string()));
     (0..40).for_each(|_| broker.publish("zigbee2mqtt/motor", json!(vec![json!({"t": 4}); 1000])));
     broker.publish("zigbee2mqtt/fridge", json!({"temperature": 4}));
     until("the fridge's is logged", || !logged(&network).is_empty());

@@ -88,19 +88,22 @@ fn a_message_without_a_time_that_both_depots_take_at_once_counts_once() {
     assert_eq!(counted(&network), [0, 4]);
 }
 
-/// A limit: the new depot gets the same bytes as if the sensor had sent an equal value since.
+/// The new depot would get the same bytes from a broker of its own, if the sensor had sent an equal value since. So it asks an operator.
 #[test]
-fn a_message_without_a_time_counts_twice_if_it_waits_for_one_depot_of_a_move() {
+fn a_message_without_a_time_counts_once_if_it_waits_for_one_depot_of_a_move() {
     let (mut network, mut broker) = share_a_broker();
     network.kill("d2");
     broker.publish("zigbee2mqtt/fridge", json!({"temperature": 1}));
     after_messages(&network, "d1", 1);
     move_the_fridge(&network, "d1");
+    [1, 2].into_iter().for_each(|value| broker.publish("zigbee2mqtt/fridge", json!({"temperature": value})));
     let command = network.node("d2").command.clone();
     bring_back(&mut network, "d2", command[..command.len() - 1].to_vec());
     bring_back(&mut network, "d2", command);
-    after_messages(&network, "d2", 1);
-    assert_eq!(counted(&network), [1, 1]);
+    network.await_source("d2", "has the new ones", |source| source["readings"] == 2 && source["pending"] == 1);
+    assert_eq!(network.api("r1").get("/api/v1/pending?depot=d2").unwrap()["groups"][0]["reason"], "twin");
+    succeeded(network.cli("r1", &["pending", "discard", "d2"]));
+    assert_eq!(counted(&network), [1, 2]);
 }
 
 /// As AWS IoT Core does, it sends ten messages a second and answers pings meanwhile. That takes longer than a silent broker is given.

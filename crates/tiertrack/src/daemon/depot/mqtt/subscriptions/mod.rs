@@ -16,7 +16,7 @@ use tiertrack_intake::broker::copies::{ANY_OVERLAP, OLD, ids_for};
 use tiertrack_intake::broker::{ALL_TOPICS, Received};
 use tiertrack_intake::vocabulary::Vocabulary;
 use tiertrack_mapping::{includes, joined, overlap, without_overlap};
-use tiertrack_query::Version;
+use tiertrack_query::{Time, Version};
 use tokio::time::Instant;
 
 use super::broker::Version5;
@@ -39,6 +39,8 @@ pub struct Subscriptions {
 struct Session {
     /// All that the broker may have.
     all: BTreeSet<String>,
+    /// Those that it no longer has, and since when, while its queue may have copies that they brought.
+    dropped: BTreeMap<String, Time>,
     /// New ones whose retained messages may not all have been taken yet.
     unread: Vec<String>,
     /// Its queue may have copies, which only their ids tell from messages.
@@ -160,10 +162,23 @@ impl Subscriptions {
         ids.iter_mut().filter(|id| self.session.tags.by_id.contains_key(id)).for_each(|id| *id |= OLD | ANY_OVERLAP);
     }
 
-    /// Whether the broker may send copies on this topic that nothing tells from messages.
-    pub fn may_copy(&self, topic: &str) -> bool {
-        let brings_it = |filter: &&String| includes(filter, topic) && !self.refusals.has(filter);
-        !self.session.has_ids && self.session.all.iter().filter(brings_it).count() > 1
+    /// How many filters may each bring a copy of this message that nothing tells from another, if that matters.
+    pub fn unnamed_matches(&self, message: &Publish) -> usize {
+        let Session { all, dropped, has_ids, .. } = &self.session;
+        let all_have_times = || self.link.vocabulary.as_ref().is_some_and(|it| !it.mappings.may_date_on_arrival());
+        if *has_ids || all.len() + dropped.len() < 2 || all_have_times() {
+            return 0;
+        }
+        let topic = String::from_utf8_lossy(&message.topic);
+        let filters =
+            all.iter().filter(|it| !self.refusals.has(it)).chain(dropped.keys().filter(|it| !all.contains(*it)));
+        filters.filter(|filter| includes(filter, &topic)).count()
+    }
+
+    /// Says that the depot has taken all that had been published by this time. Returns the next that matters here, if any.
+    pub fn note_caught_up(&mut self, to: Time) -> Option<Time> {
+        self.session.dropped.retain(|_, at| *at >= to);
+        self.session.dropped.values().copied().min()
     }
 
     pub fn has_all_topics(&self) -> bool {
@@ -306,8 +321,11 @@ impl Subscriptions {
         self.link.needed.contains(&filter).then(|| complaint(filter, why))
     }
 
-    pub fn unsubscribed(&mut self, id: u16) {
-        self.link.dropping.extract_if(.., |it| it.0 == id).for_each(|it| _ = self.session.all.remove(&it.1));
+    pub fn unsubscribed(&mut self, id: u16, now: Time) {
+        for (_, filter) in self.link.dropping.extract_if(.., |it| it.0 == id) {
+            self.session.all.remove(&filter);
+            self.session.dropped.extend((!self.session.has_ids).then_some((filter, now)));
+        }
         self.link.is_in_line = false;
     }
 }

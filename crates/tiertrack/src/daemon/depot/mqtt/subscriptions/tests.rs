@@ -101,7 +101,7 @@ impl Site {
             }
             Outgoing::Plain(Packet::Unsubscribe(Unsubscribe { pkid, topics })) => {
                 self.filters.retain(|filter, _| !topics.contains(filter));
-                self.depot.unsubscribed(pkid);
+                self.depot.unsubscribed(pkid, 0);
             }
             Outgoing::Plain(other) => panic!("{other:?}"),
         }
@@ -143,7 +143,10 @@ fn a_broker_without_ids_is_asked_for_no_two_filters_that_overlap_unless_it_refus
     for manner in [Manner::SaysNo, Manner::SaysNoAndHangsUp, Manner::HangsUp] {
         let mut site = Site::new(false, &["#"], manner);
         assert_eq!(site.change_to(&["dock/#", "+/door"]), ["+/door", "dock/#", "readings/#"]);
-        assert!(site.complaints.is_empty() && site.depot.may_copy(TOPIC) && !site.depot.may_copy("dock/gate"));
+        site.depot.note_caught_up(1);
+        let matches =
+            [TOPIC, "dock/gate"].map(|topic| site.depot.unnamed_matches(&Publish::new(topic, QoS::AtLeastOnce, "")));
+        assert!(site.complaints.is_empty() && matches == [2, 1]);
     }
 }
 
