@@ -12,3 +12,6 @@
 
 **Tests.** `a_retired_depot_passes_on_what_is_pending_and_honours_no_token_meanwhile`, `a_reading_is_passed_on_to_a_depot_that_has_been_retired_with_its_sensor`, `a_retired_depots_pending_readings_keep_their_alarm`
 and `a_retired_depots_pending_readings_can_be_listed_while_it_runs_and_given_up_once_it_is_gone`.
+
+**Plans 805630 and 930568** were this bug. They were shrunk just before the fix came, and had passed ever since for no known reason. Played on the commit before it, both fail with `a reading that counts is still pending`:
+a depot offers its parcel to one that has been retired, and the root answers each time that it cannot be delivered. On the commit after, both pass.
