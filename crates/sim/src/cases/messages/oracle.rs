@@ -40,6 +40,9 @@ pub struct Message {
     pub excuses: Vec<Excuse>,
 }
 
+/// A sensor, and a value in whole units.
+type Key = (String, i64);
+
 /// A reading that counts, of one of the devices.
 #[derive(Debug)]
 pub struct Counted {
@@ -66,7 +69,7 @@ pub fn counted_in(world: &World, depot: usize, log: &dyn Log) -> Result<Vec<Coun
 }
 
 /// The sensors, values and times that have been pending here, each with its doubt.
-fn once_pending(world: &World, depot: usize) -> Result<Vec<((String, i64), Time, Doubt)>> {
+fn once_pending(world: &World, depot: usize) -> Result<Vec<(Key, Time, Doubt)>> {
     let (sensors, log) = (&world.control.state.catalog().depots[depot].sensors, world.sites[depot].log());
     let mut all = Vec::new();
     log.batches(-1, log.last_time().unwrap_or(-1), &mut |_, batch| {
@@ -82,7 +85,7 @@ fn once_pending(world: &World, depot: usize) -> Result<Vec<((String, i64), Time,
 }
 
 /// The sensors and values that wait here for an operator to say whether the depots share a broker.
-pub fn twins_at(world: &World, depot: usize) -> Result<Vec<(String, i64)>> {
+pub fn twins_at(world: &World, depot: usize) -> Result<Vec<Key>> {
     let pending = tiertrack_depot::pending_in(world.sites[depot].log())?;
     let twins = once_pending(world, depot)?.into_iter().filter(|it| it.2 == Doubt::Twin);
     Ok(twins.filter(|twin| pending.iter().any(|it| it.1.time == twin.1)).map(|it| it.0).collect())
