@@ -22,3 +22,5 @@ Each depot's layout looks through all definitions, so compiling a fleet in which
 A label `sent_by` of an earlier release stays a label. `Edition::Release0_5` replays that release's commands without `device`, which would otherwise turn an apply that changed nothing into a new version.
 
 **Test.** `of_two_lorawan_devices_of_one_name_the_first_has_the_sensor_until_the_fleet_names_the_other`.
+
+At first each depot looked through every depot's `sent_by` for its own. They are in order, so it now searches. `tiertrack check` of 10,000 depots went from 2.3 s to 0.19 s of processor time, and of 40,000 from 92 s to 0.73 s, in debug builds on a busy machine.

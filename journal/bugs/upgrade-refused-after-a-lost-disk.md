@@ -25,3 +25,14 @@ On real programs, six upgrades gave the same answers and excursions as 0.3.0 had
 |---|---|
 | Take a shared window's total from the old reports, and drop what neighbours send again for it | They send it in one entry with any late readings since, and nothing parts those |
 | Apply the old reports' cursors, entries and events, leave each cohort an orphan, and refuse only if a key came in two generations | It could work, and is next to try. It must also carry resets, backlogs and per-depot values across, and only real folders can test it. A mistake would misstate a settled window, where today nothing is lost |
+
+**A third look, at 0.3.0's own code.** Nothing was built. The second way needs more than the table says.
+
+- To move a neighbour's cursor, its cohort's open intervals must move with it, or windows that have ended count both there and in the ledger. Alarms and a called restore read those before any depot is back.
+- A hub sends intervals as changes from what the root has. So *every* void report matters, and not only one with entries. Only the last reports of a generation can be void, and no later message says whether they were.
+- A lost disk always begins a generation, so each such folder has that doubt. To refuse in doubt would refuse them all again, and anything else is a guess.
+
+Two more ways failed on paper. Neighbours could stop at their old cursors, as depots in arrears do, but one that is away would then hold up the others' pages. The archive has the lost depot's readings, but not its last minute.
+
+So the only exact way known is 0.3.0's own state machine: 10,000 lines, and the types and queries under it. The workaround runs just that. If it is to be built in, make it a frozen crate that only turns a folder into a backup.
+0.3.0's simulator can record logs to test that with, as [0.5.0's did](../only-its-own-release-replays-a-log.md).
