@@ -55,3 +55,4 @@ That refuses just those 21 of 573. Next to try: keep that release's `forks.rs` f
 - The last five differed by one tick in when a page began. That is not idle: the time becomes a label, so Alertmanager would page again.
 
 Six of those logs are now in `crates/migrate/logs/0.5.0/simulated`. To make more, have `ControlRoom::apply` in 0.5.0's simulator keep each command since a snapshot, and write them with the state.
+Of 1,002 new logs made so, some from a snapshot in mid-run, 1,001 replayed alike. The other had the same cursors, rows and notes, but waited for five depots to report again. That is the fallback for reports that were not taken, and was not traced further.

@@ -17,3 +17,5 @@
 - `Life::fleet_of` takes it only if that version had the sensor under the same number. A reading that came to count in another stay keeps the fleet of its log time, and so do pending ones, which their receipt did not log.
 
 `an_old_images_reading_keeps_the_fleet_of_its_receipt` replaces the test above, which looked at the fleet of the log time.
+
+The outside check with only `image` and `clone` then held all 1,097 receipts to their fleet, in one run.
