@@ -311,6 +311,20 @@ fn rejects_a_live_sensor_shown_as_silent() {
 }
 
 #[test]
+fn so_it_does_in_a_log_that_is_an_hour_ahead_of_its_readings() {
+    const LEAD: i64 = 3_600_000;
+    let wrongly_stale = |is_silent: bool| {
+        let mut run = HONEST.clone();
+        run.frames[33].sources[2].silent.extend(is_silent.then(|| ("o3".into(), Some(at(31) + 10))));
+        let sources = run.frames.iter_mut().map(|frame| &mut frame.sources[2]);
+        let shown = sources.flat_map(|it| it.silent.values_mut().chain([&mut it.covered_to]));
+        shown.chain(run.sent[2].batches.iter_mut().map(|it| &mut it.logged_at)).flatten().for_each(|it| *it += LEAD);
+        run.judge().violations.counts().get(&WronglyStale).copied()
+    };
+    assert!(wrongly_stale(true) > wrongly_stale(false));
+}
+
+#[test]
 fn rejects_staleness_with_no_fault_to_excuse_it() {
     assert_eq!(found(|run| drop(run.outages.remove(0))), [Progress]);
 }

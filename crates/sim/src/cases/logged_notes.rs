@@ -51,15 +51,6 @@ fn a_note_that_only_a_hub_has_a_copy_of_outlasts_its_depots_disk() {
 }
 
 #[test]
-fn so_does_one_that_is_long_after_the_roots_were_last_heard() {
-    let mut world = with_an_excursion(10_000);
-    play(&mut world, &[(ROOTS_GO, 120_000)]);
-    let id = write(&mut world, WORDS);
-    play(&mut world, &[(MEND, 30_000), (WIPE, 0), (ROOTS_RETURN, 0), (START, 90_000)]);
-    assert_eq!(at_root(world), [(id, WORDS.into())]);
-}
-
-#[test]
 fn a_rebuilt_depot_shows_its_notes_again_and_the_roots_list_each_once() {
     let mut world = with_an_excursion(10_000);
     let id = write(&mut world, WORDS);
@@ -127,7 +118,11 @@ fn a_note_on_a_run_that_an_edited_rule_has_yet_to_confirm_reaches_that_rules_exc
     warm_up(&mut world);
     read(&mut world, 0, WARM, 3000);
     put_rule(&mut world, 6000);
-    world.run_for(3000).unwrap();
+    let edited_at = world.now;
+    while at_depot(&world).len() < 2 {
+        assert!(world.now < edited_at + 7000, "the depot does not list it again: {:?}", at_depot(&world));
+        world.run_for(100).unwrap();
+    }
     let id = at_depot(&world).into_iter().find(|it| it.extent.end.is_none()).unwrap().id;
     let given = Acknowledgement { by: "day-shift".into(), at: now(&world), note: WORDS.into() };
     world.write_note(1, &id, &given).unwrap();

@@ -145,6 +145,39 @@ fn a_note_at_a_depot_that_is_cut_off_outlasts_a_restart_and_reaches_the_roots_on
     assert_eq!(network.api("r1").get("/api/v1/audit").unwrap()[0]["who"], "depot d1");
 }
 
+/// The hub restarts too, so the note is in no message that it still has to send.
+#[test]
+fn a_note_that_only_a_hub_has_a_copy_of_outlasts_its_depots_disk_and_is_no_repeat_of_the_control_rooms() {
+    let mut network = Network::start_with(fleet_with_defrosts, &["--no-sensors"]);
+    warm_up(&network);
+    let ids = [await_excursion(&network, "r1", "open=true")["id"].take()];
+    let write = |network: &Network, node| {
+        let note = json!({"ids": ids, "note": "checked", "seen_at": now()});
+        network.api(node).post("/api/v1/excursions/acknowledge", &note).unwrap();
+        await_excursion(network, node, "open=true")["acknowledged"].take()
+    };
+    let first = write(&network, "r1");
+    await_excursion(&network, "d1", "open=true");
+    network.kill("r1");
+    let second = write(&network, "d1");
+    // Nothing shows how far a hub's copy reaches while the roots are away, but each report with records is a write.
+    let writes = || {
+        network.metrics("h1").lines().find(|it| it.starts_with("tiertrack_store_sync_seconds_count")).map(String::from)
+    };
+    for _ in 0..3 {
+        let before = writes();
+        network.log("d1", "door1", 0.0);
+        until("the hub has stored a report", || writes() != before);
+    }
+    ["d1", "h1"].into_iter().for_each(|node| network.kill(node));
+    network.wipe("d1");
+    ["h1", "r1", "d1"].into_iter().for_each(|node| network.restart(node));
+    until("the roots have both", || {
+        await_excursion(&network, "r1", "open=true")["acknowledgements"] == json!([first, second])
+    });
+    assert_eq!(await_excursion(&network, "d1", "open=true")["acknowledgements"], json!([second]));
+}
+
 /// Twenty units with a probe and a defrost sensor each, and a month of readings in which each defrosts every six hours.
 #[test]
 fn a_depot_of_forty_sensors_lists_a_month_of_defrosts_in_under_30_mb() {

@@ -66,6 +66,34 @@ fn acknowledging_stops_the_repeats_and_what_nobody_takes_goes_to_a_second_receiv
     until("it is no longer escalated", || !alertmanager.has("TiertrackUnacknowledged", ("sensor", "t3")));
 }
 
+/// The live reading comes first, so the warm start of the backlog looks like one run up to it.
+#[test]
+fn a_note_on_one_run_of_a_backlog_stops_no_page_of_the_next() {
+    let alertmanager = Alertmanager::as_documented();
+    let (network, start) = (alertmanager.network(), now() - 100_000);
+    for (no, node) in [(1, "r1"), (2, "d2")] {
+        let sensor = format!("t{no}");
+        let send = |from: i64, values: &[f64]| {
+            let reading = |(second, value)| json!({"sensor": sensor, "time": start + 1000 * second, "value": value});
+            let batch = (from..).zip(values).map(reading).collect();
+            network.api(&format!("d{no}")).post("/api/v1/readings", &batch).unwrap();
+        };
+        send(90, &[4.0]);
+        send(0, &[9.0; 8]);
+        let first = await_excursion(&network, node, &format!("sensor={sensor}"))["id"].take();
+        succeeded(network.cli(node, &["excursions", "acknowledge", first.as_str().unwrap(), "--note", "only 9"]));
+        until("the roots have it", || {
+            !await_excursion(&network, "r1", &format!("sensor={sensor}"))["acknowledged"].is_null()
+        });
+        send(8, &[[4.0; 20], [25.0; 20], [4.0; 20]].concat());
+        let thaw = eventually("the thaw is listed", || {
+            Some(await_excursion(&network, "r1", &format!("sensor={sensor}"))).filter(|it| it["id"] != first)
+        });
+        assert_eq!((&thaw["max"], &thaw["acknowledged"]), (&json!(25.0), &json!(null)));
+        until("it pages", || alertmanager.has_paged("TiertrackExcursion", ("excursion", thaw["id"].as_str().unwrap())));
+    }
+}
+
 #[test]
 fn maintenance_holds_pages_until_its_end_and_changes_no_record() {
     let (alertmanager, network, sensors) = start(&[]);
