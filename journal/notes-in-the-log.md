@@ -30,7 +30,12 @@ A depot that is cut off is [a limit](../docs/known-issues/limits.md): a note and
 I had guessed that the hub's pace was the cause. But each note carried a signature with two certificates, and was itself a tenth of its message. So notes now share one, about 25 at a time, and the pace is as it was.
 At most two bundles are on their way, so notes that are written meanwhile gather into the next. Each excursion's first note goes before any second.
 
-In the simulator, one depot with 180 notes on 60 excursions gets one on each to the roots in 3 s, and all in 9 s, under the least limit. Under 0.6% it takes 7 s and 122 s.
+In the simulator, one depot comes back from an outage with 180 notes on 60 excursions. These are the seconds until the roots have one on each, and until they have all:
+
+| | The least limit | 0.6% |
+|---|---|---|
+| One to a message, and 16 on their way, but already with first notes first | 67, 193 | 440, over 900 |
+| Bundles | 3, 9 | 7, 122 |
 
 Not tried: sending a depot's certificate once for each link. It would help only where many depots each have one note.
 
@@ -43,6 +48,14 @@ The plan of seed 832828 also has a clone, whose depot is stale after the outage 
 | 5014096, 3010483 | Just after an edit, a depot lists a run that the new rule has yet to confirm. A note on that named no version, and the roots gave it to the excursion that the edit had cut. The new one then paged | The note names the version in force. The roots also keep it until that lists the run. To hold it at the depot would not do, since the next reading may never come |
 | 805 | Notes followed their runs by the difference between two lists. A rebase makes the list afresh, so there was no difference. The note stayed on an id that a later rule's run then got, and hushed its siren | Each note is placed by its rule's version and its times, after every comparison |
 | 930481 | The run began with a reading that was dated ahead, so the note said that it ended before it began | It reaches to the sensor's newest reading |
+
+## Plans that had only hidden
+
+| Plan | How it was made to fail | Cause, and what removed it |
+|---|---|---|
+| 3008854 | It passed 100 timings of 0.5.0. It fails at its own if notes do not follow their runs | As 805, and [an earlier fix](bugs/a-depots-note-stays-on-an-old-id.md) had most likely covered it |
+| 819093 | It passes 500 timings, and fails 6 of 24 just before c007d68f and none just after | Readings that were pending for the clock lost that doubt at a restart. They counted at once, 0.9 s ahead in log time, so their sensor was silent that much late. I had guessed at [log time that stood still](bugs/log-time-stands-still-after-an-offering.md) |
+| 3000997 | The seed fails under 0.5.0, and was shrunk there | A rebuilt depot lacked a spell, as in [510319](bugs/explanation-missing-after-a-rebuild.md). That is by its shape: the fix was not taken out to see |
 
 ## The judges
 
