@@ -37,3 +37,20 @@ The design had five more parts go, all of which worked the past out again. Each 
 
 The code that made the two entries stays in `excursions/earlier_entries.rs`, since a replay of 0.5.0's log must give the history that its hubs have. Five of the six tests that the deletions failed now tell their stories with a vault, under their old assertions,
 and two of those also in an epoch, where they demand the same runs and notes under any id. The sixth demands that an epoch stop no page.
+
+## In the lab
+
+No epoch had met the harsh faults on real processes. `bench chaos --variant harsh --no-vault` now has them. The checker could have been told of each restore by the injector, as it was in 0.5.0. Instead the lab has an operator who
+watches the alarms, and only that tells the checker. So an epoch that began in silence would be judged as answers that go back, with no rule of its own.
+
+Four runs of 240 s, with a debug build, `--tune limit=20` and a load of 60 to 700 on 32 cores, so their times mean little. Seeds 12 and 14 were then run with a vault, to see what the epoch had caused.
+
+| Seed, hubs | Readings | Counts, bounds, excursions and the epoch's own terms | What else failed |
+|---|---|---|---|
+| 11, 2 | 2,144,104 | Held | `reset_at` was the first of two resets, where the lost roots had gone on to the second. That is right for roots that learn of both at once, so the checker now judges resets within each epoch |
+| 12, 3 | 2,596,338 | Held | One depot was stale for 3 s after a reset, as it is with a vault |
+| 13, 3 | 2,566,088 | Held | 101 reports of stale depots and one of a late copy. Those that we read came 55 s after the restore, amid a root's and a hub's power cuts and wrong years. Not traced |
+| 14, 3 | 2,625,842 | Failed, for one depot's hole | It was wiped while one hub was paused and the other two had full stores. The run fails in the same way with a vault |
+
+In three runs, a depot that restarted around the restore was stale for about 100 s, until the archive was back. [It must wait](../docs/api.md#holes), since it cannot tell that its disk has all that had counted, so the checker now excuses just that.
+Every run also had a depot that did not trim, with a vault too.

@@ -22,7 +22,7 @@ If a kill leaves a batch in doubt and the depot then refuses, its disk may have 
 
 ## Restores
 
-`Event::Restored` and all that it excused are deleted: answers that go back, queries that roll forward, excursions that vanish and notes that are lost. The lab has no restore without a vault, so epochs are left to the simulator and the system tests.
+`Event::Restored` and all that it excused are deleted: answers that go back, queries that roll forward, excursions that vanish and notes that are lost. The lab had no restore without a vault, until [`--no-vault`](epochs.md#in-the-lab).
 Roots must answer within 30 s of having a majority, most of their clocks right and over half of the hubs. The old rule for any outage gave them 40 s, and still holds. In `rehearse` a restore is a restart of every root.
 
 ## The run

@@ -13,3 +13,5 @@
 **Test.** `a_repeated_note_outlives_a_restore_but_still_stops_no_page_that_has_not_been_sent`.
 
 **Cost.** A new kind of entry, of tens of bytes. As before, a repeat [stops no escalation](repeated-note-does-not-stop-an-early-escalation.md) that falls due before its alert counts as paged, which takes a short `--escalate-after`. Other words do.
+
+Since 0.6 [a vault keeps this, and an epoch need not](../epochs.md#what-went-and-what-stayed).

@@ -50,15 +50,15 @@ Each deleted file was matched to its old test, and that to its successor.
 | `system/releases/under_load.rs` | It waits for "or migration: ", which 39d21531 took out of the message. The test is ignored, and fails with 0.2.0 or 0.3.0 | "the migration: " |
 | The two refused limits' tests | They demand the double count | Make them expected failures again |
 | `intake/src/earlier` | `a_key_of_release_0_4_gives_its_times` and `the_file_of_release_0_4_0_is_read` are gone, and the code that reads those files has no unit test. The new system test has only 0.5.0's | Send the 0.4.0 sample's key again after its upgrade, and restore the second |
-| The lab | Every restore has a whole vault, so no epoch is judged under the harsh faults on real processes | A run with no vault |
+| The lab | Every restore has a whole vault, so no epoch is judged under the harsh faults on real processes | A run with no vault. [Done](../epochs.md#in-the-lab) |
 | `check/src/sources.rs` | `is_behind` goes by `logged_at`, and excuses a lively sensor that is shown as silent even if the log is ahead. Only the opposite demand asks for true dates | Bound the age by when the reading was sent |
 | `outside_check/judge/excursions.py` | Two uncut excursions may cover one run if their starts differ. The last list is held exactly, but not for a moved sensor | Keep the old rule for those |
-| `sim/src/histories.rs` | `judge_gathering` rightly went. But this judge does not demand that a hub which has more is named. Only scripted cases do | Demand it at rest |
+| `sim/src/histories.rs` | `judge_gathering` rightly went. But this judge does not demand that a hub which has more is named. Only scripted cases do | Demand it at rest. Done |
 | `a_depot_and_a_hub_that_have_been_revoked_are_not_awaited` | It is gone, though roots that load a vault still wait for over half the hubs | The same story with a vault |
-| Seeds 825956 and 831105 | They left the cases, and are not in `pinned.rs` | Pin them |
+| Seeds 825956 and 831105 | They left the cases, and are not in `pinned.rs` | Pin them. Done |
 | `sim/src/progress.rs` | A depot that was told of a retirement gets a clone's turn more to take readings. That is a widened excuse, and is not counted | Give its reason, or count it |
 | `a_loss_of_pending_readings_is_dated_before_they_were_logged` | It takes the time of logging from the depot's own `pending.since()` | Take it from the test's clock |
-| Premises that were dropped | `a_busy_device_that_the_depot_lacks…` no longer starts with a reading that is dated ahead. `…the_other_depot_passes_its_own_on_first` no longer has the new depot hear first. The cases in `closures.rs` of an awaited hub assert no wait | Restore each, or rename the test |
+| Premises that were dropped | `a_busy_device_that_the_depot_lacks…` no longer starts with a reading that is dated ahead. `…the_other_depot_passes_its_own_on_first` no longer has the new depot hear first. The cases in `closures.rs` of an awaited hub assert no wait | Restore each, or rename the test. Those of `closures.rs` have a vault too now, and assert the wait |
 | `page_with_chromium/finding.rs` | "in the 6 min from" became "in the 6" | Name both forms |
 
 ### As strict, or stricter

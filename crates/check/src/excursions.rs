@@ -117,6 +117,13 @@ impl Excursions {
         self.notes.entry(id).or_default().insert(note);
     }
 
+    /// In an epoch, excursions are listed afresh, and may lack their notes.
+    pub fn begin_epoch(&mut self, at: Ms, depots: usize) {
+        self.notes.clear();
+        let gone = std::mem::take(&mut self.shown).into_keys().collect();
+        self.listings.push(Listing { gone, ..Listing::new(at, vec![(None, None); depots]) });
+    }
+
     /// Takes a list that was asked for after everything that this has been told so far.
     pub fn observe(&mut self, mut listing: Listing, list: Vec<Listed>) {
         let (at, found) = (listing.at, &mut self.violations);

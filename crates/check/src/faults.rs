@@ -37,7 +37,7 @@ pub enum Fault {
     Clock,
     /// Killed, and started again without the writes that it had not synced.
     PowerLoss,
-    /// Every root is killed and emptied, and they start again from a backup and a whole vault. It excuses no more than a kill.
+    /// Every root is killed and emptied, and they start again from a backup. It excuses no more than a kill, unless they begin an [epoch](super::epochs).
     Restore,
     /// Killed, and started again with one bit of its files flipped.
     Damage,

@@ -13,6 +13,7 @@ pub mod api;
 pub mod archive;
 pub mod copies;
 pub mod corrections;
+pub mod epochs;
 pub mod excursions;
 pub mod faults;
 pub mod fleet;
@@ -155,6 +156,7 @@ pub fn judge(
     }
     moved.into_inner().expect("no thread panicked").check(fleet, &watched.moved_at, &mut verdict.violations);
     throttling::check_neighbours(fleet, watched, faults, ingress, &verdict.backlogs, &mut verdict.violations);
+    epochs::check(watched, faults, &mut verdict.violations);
     let backlogs = verdict.backlogs.concat();
     let is_waived = |answer: &Answered| ingress.waives(answer) || ingress.drains(&backlogs, answer.moment);
     verdict.answers_while_well =

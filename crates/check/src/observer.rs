@@ -10,6 +10,7 @@ use std::sync::Arc;
 use anyhow::Result;
 
 use super::api::Frame;
+use super::epochs::Epoch;
 use super::fleet::Fleet;
 use super::questions::{Definition, Question};
 use super::record::{Answered, Form, Key, Reach, Sighting, Timeline, Watched};
@@ -73,6 +74,14 @@ pub enum Event {
     },
     Deleted {
         name: String,
+    },
+    /// The roots have raised the alarm of an epoch.
+    Epoch {
+        at: Ms,
+    },
+    /// That is about to be accepted.
+    Accepting {
+        at: Ms,
     },
 }
 
@@ -166,6 +175,20 @@ impl Observer {
                 self.record.definitions.extend(definitions);
             }
             Event::Deleted { name } => drop(self.names.remove(&name)),
+            // All may go back but the version, and no query begins anew.
+            Event::Epoch { at } => {
+                self.record.epochs.push(Epoch { noticed: at, accepted: None });
+                self.newest = Arc::new(View {
+                    version: self.newest.version,
+                    since: self.newest.since.clone(),
+                    ..View::default()
+                });
+                self.requests
+                    .values_mut()
+                    .filter(|it| it.showing.is_empty())
+                    .for_each(|it| it.floor = self.newest.clone());
+            }
+            Event::Accepting { at } => self.record.epochs.last_mut().into_iter().for_each(|it| it.accepted = Some(at)),
         }
         Ok(())
     }
@@ -186,6 +209,9 @@ impl Observer {
         let found = &mut self.record.violations;
         if first == (form == Form::Change) {
             found.add(Kind::Malformed, at, || format!("root {} sent a {form:?} out of turn", root + 1));
+        }
+        if self.record.epochs.last().is_some_and(|it| it.accepted.is_none()) {
+            found.add(Kind::Backward, at, || format!("root {} answered before its epoch was accepted", root + 1));
         }
         let mut view = if first { View::default() } else { View::clone(&request.floor) };
         // A change may have waited in its stream, but not for ever: a stream whose `time` stood still would hide staleness.

@@ -37,6 +37,7 @@ pub struct Watched {
     /// What the reply to each correction said.
     pub moved_at: Vec<Option<Ms>>,
     pub excursions: Excursions,
+    pub epochs: Vec<super::epochs::Epoch>,
     pub archive: Option<Archive>,
     /// What the observer could tell from the answers alone.
     pub violations: Violations,

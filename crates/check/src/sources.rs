@@ -10,7 +10,7 @@ use super::record::{Answered, Sighting, Watched};
 use super::sent::Sent;
 use super::throttling::Ingress;
 use super::violation::{Kind, Violations};
-use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER, WORST_TIME_ERROR, losses, throttling};
+use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER, WORST_TIME_ERROR, epochs, losses, throttling};
 
 /// The earliest that a source may be shown as stale.
 const MAY_BE_STALE_AFTER: Ms = 6000;
@@ -74,7 +74,9 @@ pub fn check(
     };
     let sightings = Vec::from_iter(&watched.depots[depot].sightings);
     sightings.iter().for_each(|seen| case.check_sighting(seen, found));
-    case.check_resets(&sightings, found);
+    // Roots that learn of several resets together show the first, and in an epoch they learn of each again.
+    let epoch_of = |seen: &Sighting| watched.epochs.partition_point(|it| it.noticed < seen.received[0]);
+    sightings.chunk_by(|a, b| epoch_of(a) == epoch_of(b)).for_each(|sightings| case.check_resets(sightings, found));
     losses::check(name, &sightings, sent, history, found);
     case.check_hubs(found);
     case.check_silences_shown(found);
@@ -178,6 +180,7 @@ impl Case<'_> {
                 && clear_of(&self.excused, answer.moment - GRACE, answer.moment)
                 && !(throttling::names_its_hub(answer, source, home) && self.ingress.waives(answer))
                 && !self.ingress.drains(self.backlogs, answer.moment)
+                && !epochs::may_await_archive(self.watched, self.faults, (self.depot, source), answer.moment)
         };
         if let Some(answer) = self.watched.answers.iter().find(owed) {
             found.add(Kind::Progress, answer.moment, || {

@@ -1,7 +1,7 @@
 //! Damage, trimming, restores, clones and wrong years: what each allows, and that it allows nothing more.
 
 use tiertrack_check::Ms;
-use tiertrack_check::api::Source;
+use tiertrack_check::api::{Frame, Source};
 use tiertrack_check::faults::{Fault, Outage};
 use tiertrack_check::losses::Damage;
 use tiertrack_check::observer::Event;
@@ -119,6 +119,34 @@ fn a_restore_may_not_take_answers_back() {
     run.frames[110] = run.frames[105].clone();
     run.frames[110].time = at(110);
     assert_eq!(found_if_silent_until(&run, 110), [Backward]);
+}
+
+/// The same, with an alarm at 109 s. The epoch is accepted at this second, and the roots answer from 120 s with what they had at 105 s.
+fn found_in_an_epoch(mut run: Run, accepted: Ms, doctor: fn(&mut Run)) -> Vec<Kind> {
+    run.frames[120] = Frame { time: at(120), version: run.frames[120].version, ..run.frames[105].clone() };
+    doctor(&mut run);
+    found_in_events(&run, |events| {
+        let time = |event: &Event| match event {
+            Event::Asking { at, .. } | Event::Received { at, .. } | Event::Epoch { at } => *at,
+            _ => 0,
+        };
+        events.retain(|event| !(at(108)..at(120)).contains(&time(event)));
+        for (second, event) in [(109, Event::Epoch { at: at(109) }), (accepted, Event::Accepting { at: at(accepted) })]
+        {
+            events.insert(events.iter().position(|it| time(it) >= at(second)).unwrap(), event);
+        }
+    })
+}
+
+#[test]
+fn an_epoch_takes_coverage_back_only_after_a_restore_and_once_it_is_accepted() {
+    let goes_back = |run, accepted, doctor| found_in_an_epoch(run, accepted, doctor).contains(&Backward);
+    assert!(!goes_back(restored(), 119, |_| {}));
+    assert!(goes_back(restored(), 122, |_| {}));
+    assert!(goes_back(HONEST.clone(), 119, |_| {}));
+    assert!(goes_back(restored(), 119, |run| run.frames[120].version = run.frames[105].version));
+    let twice = |run: &mut Run| run.frames[121..].iter_mut().for_each(|frame| frame.sources[0].readings += 4);
+    assert!(found_in_an_epoch(restored(), 119, twice).contains(&Count));
 }
 
 #[test]

@@ -293,8 +293,11 @@ impl Run {
         doctor(&mut events);
         events.into_iter().for_each(|event| observer.observe(event).unwrap());
         let roots: Vec<_> = (1..=roots).map(|number| format!("r{number}")).collect();
-        let faults = Faults::new(&fleet, &roots, START, self.outages.clone()).unwrap();
-        (Watched { excursions: self.excursions.clone(), archive: self.archive.clone(), ..observer.finish() }, faults)
+        let watched =
+            Watched { excursions: self.excursions.clone(), archive: self.archive.clone(), ..observer.finish() };
+        let waits = watched.epochs.iter().flat_map(|epoch| epoch.outages(&roots));
+        let faults = Faults::new(&fleet, &roots, START, self.outages.iter().cloned().chain(waits).collect()).unwrap();
+        (watched, faults)
     }
 
     /// Every tenth frame is a reply and the snapshot of a new stream, and the last is a reply. The rest are changes.

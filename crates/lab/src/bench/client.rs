@@ -87,6 +87,10 @@ pub struct Api {
 }
 
 impl Api {
+    pub fn with_token(self, token: &str) -> Api {
+        Api { token: token.into(), ..self }
+    }
+
     /// A request that may last for ever.
     pub fn open(&self, method: Method, path: &str) -> RequestBuilder {
         self.client.request(method, format!("{}{path}", self.url)).bearer_auth(&self.token)

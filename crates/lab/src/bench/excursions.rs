@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -126,12 +127,19 @@ pub struct Lister {
     /// The sources are read with one query, since all of them would cost far more. Those that are deleted are dropped.
     queries: Vec<String>,
     record: Excursions,
+    /// How many had begun when the list was last read.
+    epochs: usize,
 }
 
 impl Lister {
     pub fn new(fleet_dir: &Path) -> Result<Lister> {
         let queries = Definition::load_all(fleet_dir)?.into_iter().map(|query| query.name).collect();
-        Ok(Lister { fleet: Fleet::load(fleet_dir)?, queries, record: Excursions::of(Rule::load_all(fleet_dir)?) })
+        Ok(Lister {
+            fleet: Fleet::load(fleet_dir)?,
+            queries,
+            epochs: 0,
+            record: Excursions::of(Rule::load_all(fleet_dir)?),
+        })
     }
 
     /// Runs until it is dropped.
@@ -169,6 +177,10 @@ impl Lister {
             path = page.next.map(|next| format!("/api/v1/excursions?after={next}"));
         }
         let covered = before.into_iter().zip(self.coverage(root).await?).collect();
+        let epochs = watcher.epochs.load(SeqCst);
+        if std::mem::replace(&mut self.epochs, epochs) != epochs {
+            self.record.begin_epoch(now(), self.fleet.depots.len());
+        }
         let with_notes =
             |count| list.iter().find(|listed| listed.acknowledgements.len() == count).map(|it| it.id.clone());
         let (unanswered, answered) = (with_notes(0), with_notes(1));

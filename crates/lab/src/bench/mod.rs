@@ -11,6 +11,7 @@ pub(crate) mod clock;
 mod copies;
 mod corrections;
 pub(crate) mod edits;
+mod epochs;
 mod evidence;
 pub(crate) mod excursions;
 mod feed;
@@ -218,10 +219,11 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     let editor = Editor::new(plan, fleet_dir, fleet.clone())?;
     let program = args.program.clone().map_or_else(network::own_program, Ok)?;
     let (lister, sink) = (Lister::new(fleet_dir)?, AlertSink::start().await?);
-    let launched = now();
+    let flags = [(args.no_archive, "--no-archive"), (plan.no_vault, "--no-vault")];
+    let (flags, launched) =
+        (Vec::from_iter(flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))), now());
     let mut network =
-        Network::up(&program, dir, args.roots.unwrap_or(plan.roots()), &args.tune(), Some(&sink.url), !args.no_archive)
-            .await?;
+        Network::up(&program, dir, args.roots.unwrap_or(plan.roots()), &args.tune(), Some(&sink.url), &flags).await?;
     // Until it knows the depots, it counts each pair of addresses. Rigging stops every hub, so every depot dials them all.
     let firewall = Arc::new(Namespace::new(&network.nodes)?);
     let restarts = match plan.variant {

@@ -49,12 +49,12 @@ impl Network {
         roots: usize,
         tune: &[String],
         alerts_to: Option<&str>,
-        archive: bool,
+        flags: &[&str],
     ) -> Result<Network> {
         let mut up = Command::new(program);
         up.arg("up").arg("--fleet").arg(dir.join("fleet")).arg("--data").arg(dir.join("data"));
         up.args(["--no-sensors", "--spread", "--roots", &roots.to_string()]);
-        up.args((!archive).then_some("--no-archive"));
+        up.args(flags);
         up.args(tune.iter().flat_map(|setting| ["--tune", setting]));
         up.args(alerts_to.into_iter().flat_map(|url| ["--alertmanager", url]));
         let children = Children(Mutex::new(vec![spawn(up, &dir.join(LOG))?]));

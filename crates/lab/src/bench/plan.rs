@@ -102,6 +102,11 @@ pub struct Plan {
     #[arg(long, default_value_t = 0)]
     #[serde(skip)]
     pub more_queries: usize,
+    // The only run in which real processes meet an epoch under faults. Off because a vault is the default, and must excuse nothing. Turn
+    // it on after a change to restores. See journal/epochs.md.
+    /// Give the roots no vault, so that each restore of `harsh` begins an epoch.
+    #[arg(long)]
+    pub no_vault: bool,
 }
 
 /// Each use of the seed has its own stream, so that a change to one leaves the others as they were.

@@ -88,7 +88,7 @@ fn write_fleet(dir: &Path) -> Result<Fleet> {
 
 /// Each clinic's IP bytes, both ways: in the routine reports, and in the time of three more after its link has been dropped.
 async fn measure(args: &Args, dir: &Path, fleet: &Fleet) -> Result<[Vec<u64>; 2]> {
-    let network = Network::up(&own_program()?, dir, 1, &[], None, true).await?;
+    let network = Network::up(&own_program()?, dir, 1, &[], None, &[]).await?;
     let (nodes, mut gateways) = (&network.nodes, JoinSet::new());
     let firewall = Namespace::new(nodes)?;
     let (written, _) = tiertrack_query::load(&dir.join("fleet"))?;

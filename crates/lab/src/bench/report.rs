@@ -170,6 +170,7 @@ pub fn conclude(
     }
     feed::demand_logs(&feeds, &fleet)?;
     let workload = Workload::new(fleet_dir, fleet.clone(), plan, start)?;
+    outages.extend(watched.epochs.iter().flat_map(|epoch| epoch.outages(&roots)));
     let faults = Faults::new(&fleet, &roots, start, outages)?;
     let open = |seen| archive::Reader::open(seen, &fleet, watched.end, &mut violations);
     let archive = watched.archive.as_ref().map(open).transpose().context("reading the archive")?;

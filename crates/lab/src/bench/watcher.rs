@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -54,6 +54,8 @@ pub struct Watcher {
     pub(super) queries_changed: watch::Sender<()>,
     /// The queries to ask for. None means all of them.
     pub(super) only: Option<watch::Sender<BTreeSet<String>>>,
+    /// How many have begun.
+    pub(super) epochs: AtomicUsize,
     events: mpsc::Sender<Event>,
     clients: AtomicU64,
     stream_bytes: AtomicU64,
@@ -82,8 +84,16 @@ pub async fn watch(
     let queries_changed = watch::Sender::new(());
     let (names, roots) = nodes.of(Role::Root).map(|root| nodes.api(root)).unzip();
     let only = (!only.is_empty()).then(|| watch::Sender::new(only.iter().cloned().collect()));
-    let watcher =
-        Arc::new(Watcher { roots, clock, queries_changed, only, events, clients: 0.into(), stream_bytes: 0.into() });
+    let watcher = Arc::new(Watcher {
+        roots,
+        clock,
+        queries_changed,
+        only,
+        epochs: 0.into(),
+        events,
+        clients: 0.into(),
+        stream_bytes: 0.into(),
+    });
 
     let mut tasks = JoinSet::new();
     for root in 0..watcher.roots.len() {
@@ -93,6 +103,9 @@ pub async fn watch(
         tasks.spawn(watcher.clone().screen(screen, screens.gzip));
     }
     tasks.spawn(watcher.clone().poll());
+    if plan.no_vault {
+        tasks.spawn(super::epochs::accept_each(watcher.clone()));
+    }
     let (made, edits) = std::sync::mpsc::channel();
     tasks.spawn(editor.run(watcher.clone(), queries, made));
     let last_logged = tokio::select! {

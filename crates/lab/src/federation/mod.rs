@@ -106,7 +106,7 @@ async fn measure(args: &Args, dir: &Path) -> Result<Value> {
     let launched = now();
     let (network, workload, system, depots) = match args.system {
         Contender::Tiertrack => {
-            let network = Network::up(&own_program()?, dir, 1, &args.tune, None, true).await?;
+            let network = Network::up(&own_program()?, dir, 1, &args.tune, None, &[]).await?;
             let root = network.nodes.api(network.nodes.of(Role::Root).next().context("there is no root")?).1;
             let depots = network.nodes.of(Role::Depot).map(|depot| network.nodes.api(depot)).collect();
             let small = questions[observe::example(&questions)?].definition.name.clone();
@@ -157,6 +157,7 @@ fn workload(args: &Args, fleet_dir: &Path, fleet: &Arc<Fleet>) -> Result<Arc<Wor
         history_days: 1,
         period: 1,
         more_queries: 0,
+        no_vault: false,
     };
     let mut workload = Workload::new(fleet_dir, fleet.clone(), plan, now() + 500)?;
     let from = WARM_UP + CALM_BEFORE;

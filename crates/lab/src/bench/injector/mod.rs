@@ -161,7 +161,9 @@ impl Injector<'_> {
                         let Some(node) = self.node(target).await else { continue };
                         self.copy_disk(target, node, fault).await?;
                     }
-                    Step::BackUp => drop(books.restores.insert(id, Restore::back_up(&self.network.nodes, id)?)),
+                    Step::BackUp => {
+                        drop(books.restores.insert(id, Restore::back_up(&self.network.nodes, id, self.plan.no_vault)?))
+                    }
                     Step::Begin => {
                         let Some(node) = self.node(target).await else {
                             if matches!(target, Target::Leader | Target::Follower(_)) && self.has_every_root() {
