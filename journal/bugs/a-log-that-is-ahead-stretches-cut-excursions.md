@@ -13,3 +13,5 @@
 **Cost.** Two numbers for each depot in the roots' state, and two for each change of fleet that a log shows while it is ahead. A report that waits at its hub is dated when it reaches the roots. Ends that are already listed stay as they are.
 
 **Tests.** In `sim/src/cases/fast_clocks.rs`: `an_excursion_is_cut_at_the_date_of_the_event_though_the_log_is_ahead` and `a_restore_keeps_the_date_of_a_cut_in_a_log_that_is_ahead`. For a log that is ahead, the oracle now demands an end between the making and the showing of that report (`sim/src/truth/dates.rs`).
+
+Since 0.6, [only a vault keeps ids and ends across a restore](../epochs.md#what-went-and-what-stayed).

@@ -13,5 +13,3 @@ By the code, `Settled` and `FleetShown` do the same, and the latter needs nobody
 **Cost.** The hub sends its fork once, and keeps its old file as `history.*.old`.
 
 **Tests.** `notes_and_revocations_do_not_displace_the_changes_of_a_hub_that_was_given_up`, and `forks_of_any_lengths_are_merged_with_each_entry_once_whichever_is_heard_first`. Every case of restores has notes again.
-
-Since 0.6 [a vault keeps this, and an epoch need not](../epochs.md#what-went-and-what-stayed).

@@ -13,3 +13,5 @@ The simulated case ran with no such list, as no real depot does, so it could not
 The case then showed a second fault. A restored note went to an older listing of its run, since the roots took a depot that was still catching up to have told all. They now wait until it is covered to the present. Its liveness would not do, since that comes from the backup and looks recent.
 
 **Test.** `a_restore_keeps_excursions_ids_after_three_changes_of_their_rule`.
+
+Since 0.6, [only a vault keeps ids and ends across a restore](../epochs.md#what-went-and-what-stayed).

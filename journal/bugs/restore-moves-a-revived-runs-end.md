@@ -20,3 +20,5 @@ If the backup is from before the relabel, one report can also show the run that 
 **Still open.** A restore can change [two such runs](restore-joins-two-runs-of-an-old-image.md), or [a cut that a cold reading follows](restore-moves-a-relabels-cut.md).
 
 **Test.** `a_restore_keeps_the_ends_of_an_old_images_runs_under_old_labels`.
+
+Since 0.6, [only a vault keeps ids and ends across a restore](../epochs.md#what-went-and-what-stayed).

@@ -10,3 +10,5 @@
 Having the depot report when it heard was the other choice. That would move each end by up to a beat, and change the wire.
 
 **Test.** `a_restore_keeps_the_end_of_an_excursion_that_a_move_had_cut`, which demands the same millisecond.
+
+Since 0.6, [only a vault keeps ids and ends across a restore](../epochs.md#what-went-and-what-stayed).

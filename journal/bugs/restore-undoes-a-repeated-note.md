@@ -14,4 +14,4 @@
 
 **Cost.** A new kind of entry, of tens of bytes. As before, a repeat [stops no escalation](repeated-note-does-not-stop-an-early-escalation.md) that falls due before its alert counts as paged, which takes a short `--escalate-after`. Other words do.
 
-Since 0.6 [a vault keeps this, and an epoch need not](../epochs.md#what-went-and-what-stayed).
+Since 0.6, [only a vault keeps the page that such a note answers](../epochs.md#what-went-and-what-stayed).
