@@ -9,6 +9,8 @@ from .verdict import Promise, Verdict
 
 PATH_FOR = 30_000
 DEFAULT_STALE_AFTER = 10_000
+# A sensor is silent too while its newest reading was this old when it came.
+BEHIND_AFTER = 300_000
 # What a depot sent just before its fault may still be on its way.
 IN_FLIGHT = 250
 
@@ -76,10 +78,15 @@ def _judge_current(facts: Facts, call: Call, source: Json, verdict: Verdict) -> 
     for name, sensor in SENSORS.items():
         if sensor.depot == depot and name not in facts.changes:
             stay = reversed(facts.stays.get((name, depot), []))
-            last = next((reading.logged_at for reading in stay if reading.logged_at <= covered_to), None)
-            if last is not None and time - last > stale_after:
+            newest = next((reading for reading in stay if reading.logged_at <= covered_to), None)
+            if newest is None:
+                continue
+            last, is_behind = newest.logged_at, name in source.get("behind", [])
+            if is_behind:
+                verdict.check(Promise.SILENT, last - newest.time > BEHIND_AFTER, name, newest, source)
+            if is_behind or time - last > stale_after:
                 verdict.check(Promise.SILENT, source["silent"].get(name) == last, name, last, time, source)
-            elif last is not None and covered_to - last < 3000:
+            elif covered_to - last < 3000:
                 verdict.check(Promise.SILENT, name not in source["silent"], name, last, time, source)
 
 

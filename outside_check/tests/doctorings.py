@@ -190,6 +190,11 @@ def every_sensor_is_called_silent(record: Record) -> None:
         source["silent"] = dict.fromkeys(SENSORS) | source["silent"]
 
 
+@breaks(Promise.SILENT, sources.judge)
+def a_prompt_sensor_is_called_behind(record: Record) -> None:
+    last_source(record)["behind"] = [PROBE]
+
+
 @breaks(Promise.PROGRESS, sources.judge)
 def a_depot_is_stale_for_nothing(record: Record) -> None:
     last_source(record)["stale"] = True
