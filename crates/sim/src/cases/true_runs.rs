@@ -5,7 +5,8 @@ use std::ops::Range;
 use tiertrack_query::{Log, Reading, SensorNo, Time};
 
 use super::fixtures::{
-    BACKUP, COLD, DEPOT, RESTORE, START, WARM, delete_rule, demand_promises, hushed, now, plan, play, put_rule, read,
+    BACKUP, COLD, CUT, DEPOT, MEND, RESTORE, START, WARM, delete_rule, demand_promises, hushed, now, plan, play,
+    put_rule, read,
 };
 use super::listings::{finish_looking_back, put, slow_to_look_back};
 use super::{HOME, calm};
@@ -86,14 +87,15 @@ fn a_run_that_was_listed_without_a_gap_is_corrected_when_that_has_come() {
 }
 
 #[test]
-fn a_look_back_that_tells_again_of_a_sensors_first_reading_does_not_cut_its_run() {
+fn a_look_back_that_tells_again_of_a_new_sensors_first_reading_does_not_cut_its_run() {
     let mut world = slow_to_look_back(plan());
     put_rule(&mut world, 5000);
-    demand_promises(&mut world, 5000);
+    play(&mut world, &[(MEND, 5000), (Action::AddSensor { depot: 1 }, 5000)]);
     let start = now(&world);
-    stay_warm(&mut world, 10);
-    play(&mut world, &[(Action::Reset { node: DEPOT }, 0)]);
-    stay_warm(&mut world, 10);
+    for second in 0..20 {
+        world.send(1, &[Reading { sensor: 2, time: now(&world), value: WARM }]).unwrap();
+        play(&mut world, &[(if second == 10 { Action::Reset { node: DEPOT } } else { MEND }, 1000)]);
+    }
     assert_eq!(listed_at_rest(&mut finish_looking_back(world), start), [(0, None)]);
 }
 
@@ -106,9 +108,9 @@ fn an_old_images_part_of_a_run_stays_listed_when_it_is_joined_to_a_cut_one() {
     let start = now(&world);
     stay_warm(&mut world, 10);
     play(&mut world, &[(BACKUP, 0), (Action::Relabel { depot: 1, sensor: 0 }, 10_000)]);
-    play(&mut world, &[(Action::cut(DEPOT, None), 0), (RESTORE, 0), (START, 10_000)]);
+    play(&mut world, &[(CUT, 0), (RESTORE, 0), (START, 10_000)]);
     stay_warm(&mut world, 20);
-    play(&mut world, &[(Action::Mend { node: DEPOT }, 40_000)]);
+    play(&mut world, &[(MEND, 40_000)]);
     assert_eq!(Vec::from_iter(listed(&world, start).iter().map(|it| it.0)), [0, 30]);
     read(&mut world, 0, WARM, 5000);
     world.send(1, &[Reading { sensor: 0, time: start + 45_500, value: WARM }]).unwrap();
@@ -179,7 +181,7 @@ fn import(mut world: World, finish: fn(World) -> World) -> (u64, usize) {
     let old = old.map(|(at, value)| Reading { sensor: 0, time: EPOCH - 100_000 + 1000 * at, value });
     world.send_as(DEPOT, &old, true).unwrap();
     read(&mut world, 0, COLD, 1000);
-    play(&mut world, &[(Action::Mend { node: DEPOT }, 0)]);
+    play(&mut world, &[(MEND, 0)]);
     let mut world = finish(world);
     assert_eq!(listed_at_rest(&mut world, EPOCH), [(-100, Some(-70))]);
     (world.count_excursions(|it| it.is_imported), paging(&world, EPOCH).len())
@@ -190,16 +192,17 @@ fn history_pages_nobody_though_two_versions_of_its_rule_are_in_force() {
     let mut world = hushed(Plan { true_clocks: true, ..plan() });
     put_rule(&mut world, 5000);
     read(&mut world, 0, COLD, 5000);
-    play(&mut world, &[(Action::cut(DEPOT, None), 1000)]);
+    play(&mut world, &[(CUT, 1000)]);
     put_rule(&mut world, 8000);
     assert_eq!(import(world, |it| it), (1, 0));
 }
 
 #[test]
-fn history_pages_nobody_though_its_depot_is_looking_back() {
-    let mut world = slow_to_look_back(plan());
-    read(&mut world, 0, COLD, 5000);
-    play(&mut world, &[(Action::cut(DEPOT, None), 1000)]);
-    put_rule(&mut world, 5000);
-    assert_eq!(import(world, finish_looking_back), (1, 0));
+fn history_pages_nobody_though_a_look_back_or_its_preview_finds_it() {
+    for mut world in [hushed(Plan { true_clocks: true, ..plan() }), slow_to_look_back(plan())] {
+        read(&mut world, 0, COLD, 5000);
+        play(&mut world, &[(CUT, 1000)]);
+        put_rule(&mut world, 5000);
+        assert_eq!(import(world, finish_looking_back), (1, 0));
+    }
 }
