@@ -85,6 +85,8 @@ Eight plans and seeds were left. We looked for one state that they shared, and f
 | 6100269 | It had passed only for being given a vault. A rule ended while a depot had no sensor, so no cursor said that it was past that end. The rule then followed the depot's first sensor for one step | An event is dropped if the log had heard of the end before its step began |
 | 930403 | The judge placed a rule's end a minute late. A hub had joined the reports of a disk and of its damaged self, which logs no reset | The judge follows both |
 
+Plan 1381 stays open. It passed under 300 timings, and under 300 more with its steps moved, so we could not trace it.
+
 ### An owed recheck
 
 Each step and look back names the stays that a gap stopped. The depot saves that in its note before the report leaves, seeks the gap for a week, and then logs a `Recheck`. So the correction is in the log like any other, and needs no new event.
@@ -111,3 +113,17 @@ One seed in five with rules now imports files, posts live readings as history, a
 - A look back dropped the marks of its events, and its fresh restatements took the mark of whichever event was last. It now restates what plain batches touched first, and then what history did.
 
 A last seed was the judge's: history that had reached a live run was changed by a live reading, and rightly pages.
+
+### A shorter wait for a gap
+
+With the recheck owed, a report could stop waiting 15 s for a gap, which leaves its depot stale. We tried that on eight seeds with trimmed logs, of which seven were late.
+
+| The wait for a run's gap | Late | Misstated for a while |
+|---|---|---|
+| 15 s | 7 | 0 |
+| 2 s | 0 | 4, which first failed on their extremes |
+| 2 s if only extremes are at stake, which `min_max_exact` shows | 6 | 0, though the judge must allow bounds beside any log that was fetched |
+
+We kept 15 s. With 2 s, a rule that ends, a move or a lost disk in the next few seconds would make the misstatement last, and the source would have to say that a recheck is owed.
+The third gained little. In the one plan that we traced, a later rule read its 1,000 readings into the gap, and the step then had nothing to tell. Those are read only in case an earlier version of the rule
+has the run. A depot that knew a rule to have none could spare them, and that is what to try next.

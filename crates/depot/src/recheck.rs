@@ -9,7 +9,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Now;
-use tiertrack_query::{Log, Millis, Record, SensorNo, Time, Unread, gap_in};
+use tiertrack_query::{Gap, Log, Millis, Record, SensorNo, Time, Unread, gap_in};
 
 use super::holes::REFILLED;
 use super::judging::Draft;
@@ -86,7 +86,8 @@ impl<L: Log> Depot<L> {
         }
         let (gaps, broke_at) = (self.log.gaps(), self.log.tip().facts.broke.map(|it| it.logged_at));
         self.rechecks.by_gap.retain(|&end, it| Some(end) > broke_at && self.clock.at(now) < it.sought_until);
-        let sought = gaps.iter().rfind(|gap| self.rechecks.by_gap.keys().any(|&end| gap.holds(end)));
+        let is_owed_for = |gap: &Gap| self.rechecks.by_gap.keys().any(|&end| gap.holds(end));
+        let sought = gaps.iter().rfind(|gap| is_owed_for(gap) && !self.holes.has(gap.end));
         sought.into_iter().for_each(|&gap| _ = self.fetch_gap(gap));
         let filled = self.rechecks.by_gap.keys().copied().find(|&end| !gaps.iter().any(|gap| gap.holds(end)));
         let Some(gap) =

@@ -5,7 +5,7 @@ use std::ops::Range;
 use tiertrack_query::{Log, Reading, SensorNo, Time};
 
 use super::fixtures::{
-    BACKUP, COLD, CUT, DEPOT, MEND, RESTORE, START, WARM, delete_rule, demand_promises, hushed, now, plan, play,
+    BACKUP, COLD, CUT, DEPOT, MEND, RESTORE, START, WARM, WIPE, delete_rule, demand_promises, hushed, now, plan, play,
     put_rule, read,
 };
 use super::listings::{finish_looking_back, put, slow_to_look_back};
@@ -68,6 +68,17 @@ fn a_run_that_a_look_back_missed_for_a_gap_is_listed_when_that_has_come() {
     assert_eq!((listed(&world, start), world.shown.0.sources[1].looking_back), (vec![], false));
     bring_into_reach(&mut world);
     assert_eq!(listed_at_rest(&mut world, start), [(0, Some(425))]);
+}
+
+#[test]
+#[should_panic(expected = "a run is never listed")]
+fn known_issue_a_recheck_that_is_owed_is_lost_with_its_depots_disk() {
+    let (mut world, start) = with_a_run_out_of_reach(|_| {});
+    put_rule(&mut world, 350_000);
+    stay_warm(&mut world, 5);
+    read(&mut world, 0, COLD, 90_000);
+    play(&mut world, &[(WIPE, 0), (Action::Start { node: HOLDER }, 0), (START, 60_000)]);
+    assert_eq!(listed_at_rest(&mut world, start), [(0, Some(425))], "a run is never listed");
 }
 
 #[test]
