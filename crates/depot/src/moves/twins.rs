@@ -116,7 +116,9 @@ impl<L: Log> Depot<L> {
         let outcome =
             points.iter().try_for_each(|it| search.match_same(it.0, it.1)).and_then(|()| search.match_alike(points));
         let twins = Vec::from_iter(points.iter().map(|it| matches.matched.get(&it.0.time).copied()));
-        matches.spent.extend(points.iter().zip(&twins).filter(|it| it.1.is_none()).map(|it| it.0.0.time));
+        // Any other is logged with a stamp that says whose it is, and perhaps under another time.
+        let unstamped = points.iter().zip(&twins).filter(|(it, twin)| twin.is_none() && it.1.is_none());
+        matches.spent.extend(unstamped.map(|it| it.0.0.time));
         self.twins.by_sensor.insert(key, matches);
         outcome.map(|()| twins)
     }

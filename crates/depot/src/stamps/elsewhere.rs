@@ -46,7 +46,7 @@ impl<L: Log> Depot<L> {
 
 impl<L: Log> Dater<'_, L> {
     /// A new disk or an old image does not know when its broker's queue began, and would doubt all of it for a move of long ago. But a message
-    /// was published no earlier than its sensor's last.
+    /// was published no earlier than its sensor's last, if that came before it. One from the inbox may have been overtaken.
     pub(super) fn with_shortest_wait(
         &mut self,
         name: SensorNo,
@@ -54,14 +54,16 @@ impl<L: Log> Dater<'_, L> {
         mut id: MessageId,
     ) -> io::Result<MessageId> {
         let MessageId::Delivery { queued_from: Some(from), at, .. } = &mut id else { return Ok(id) };
-        let Some(last) = self.depot.last_time_of(sensor).filter(|_| self.depot.latest_stay(sensor).is_some()) else {
+        let Some(last) =
+            self.depot.last_time_of(sensor).filter(|last| last < at && self.depot.latest_stay(sensor).is_some())
+        else {
             return Ok(id);
         };
         if !self.published_from.contains_key(&name) {
             let stamp = self.own_stamps.of(self.depot, sensor, last)?;
             self.published_from.insert(name, stamp.and_then(|it| it.waited_from()).unwrap_or(last));
         }
-        *from = self.published_from[&name].min(*at).max(*from);
+        *from = self.published_from[&name].max(*from);
         Ok(id)
     }
 }

@@ -30,6 +30,9 @@ struct Harshness {
     crashes_brokers: bool,
 }
 
+/// Each has lost or doubled a message, and is run beside any others.
+const ONCE_FAILED: [u64; 5] = [117, 284, 502, 523, 605];
+
 fn run(seed: u64) -> Result<()> {
     let rng = &mut Rng::with_seed(seed);
     let devices = [(); WAYS.len()].map(|()| (rng.u32(0..3) > 0).then(|| (rng.usize(0..DEPOTS), 0)));
@@ -117,7 +120,7 @@ fn disturb(scene: &mut Scene, harshness: &Harshness) -> Result<()> {
 fn each_message_counts_once_and_in_its_place_whatever_befalls_its_depots() {
     let chosen = std::env::var("MESSAGE_SEEDS").unwrap_or_else(|_| "0..100".to_owned());
     let (first, last) = chosen.split_once("..").expect("the seeds are FIRST..LAST");
-    let seeds = (first.parse::<u64>().unwrap()..last.parse().unwrap()).into_par_iter();
+    let seeds = (first.parse::<u64>().unwrap()..last.parse().unwrap()).into_par_iter().chain(ONCE_FAILED);
     let failures: Vec<_> =
         seeds.filter_map(|seed| run(seed).err().map(|error| format!("seed {seed}: {error:.600}"))).collect();
     assert!(failures.is_empty(), "{} fail:\n{}", failures.len(), failures.join("\n"));
