@@ -30,4 +30,10 @@ The other comes twice from a broker that has no subscription ids. In [runs with 
 
 A broker that sends copies, refuses `#` and lacks MQTT 5 makes a twin of every message on such a topic. That is a standing alarm in place of a standing double count.
 
-**What is left** is in [the limits](../docs/known-issues/limits.md#gateways-and-brokers).
+## What is left
+
+**A broker that is only slow** is [a known issue](../docs/known-issues/lost-or-doubled/a-message-without-a-time-counts-twice-if-a-shared-broker-is-slow-through-a-move.md). It was first listed as a limit, which a second reader refused.
+A message is no older than the last ping that was answered, but those are 15 s apart, so every move of a door between two brokers would then need an operator. Pings every half second would cure that on a site's own network, and cost hundreds of megabytes a month on a cellular one.
+The depot also knows when it has given up waiting for a queue's end. To doubt all that follows would do the same at every busy broker. The marker would settle both.
+
+**Pairing counts equal bytes, and ignores their order.** So where one depot's queue reaches back further than the other's copies, a new message can be paired with a later one's twin. Discarding every twin lost 6 of 167 door messages in one of four runs, and none with a value of its own. That cause is inferred, and was not traced.

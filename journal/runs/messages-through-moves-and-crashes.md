@@ -18,12 +18,42 @@ At rest, each value must count as often as it was sent, unless its sender was re
 | The same | Its own | 1,153 | 0 | 2 | 23 |
 | And through a third, by hash | Shared, three runs | 2,906 | 3 | 0 | 316 |
 | The same | Its own | 1,156 | 0 | 0 | 26 |
+| And with a fresh one's twin left to it | Shared, four runs | 4,343 | 0 | 6 | 668 |
+| The same | Its own, two runs | 2,150 | 0 | 16 | 30 |
 
 **What it found.**
 
 - Ten of the 151 had times of their own. Two more runs of that seed did not show it, and [its cause](../bugs/messages-through-two-moves-or-two-disks.md) was found by reading.
 - The rest led to [twins](../twins.md), and to the wrong guesses there. The last three were equal values: a queued one had been paired with a fresh one's twin.
-- The ten that were too few had waited at the broker for a depot that was killed, and had no times. That was not traced, and no later run lost one.
 - No keyed request and no frame was lost or doubled in any run.
 
+| Too few | Why |
+|---|---|
+| 10 | They had no times, and waited for a depot that was killed. That run has 12 unusable messages, "this sensor has moved to depot d2", which is what a depot says of a queue that it gets after its release. They were not matched one by one |
+| 2, twice | Two depots that came back together dated equal values within half a second. That seed lost none once only fresh messages were taken for one |
+| 6 | The script [discarded twins that were new](../twins.md#what-is-left) |
+| 13 of the 16 | They stayed pending. A twin from before its sensor's last move is asked about again once it is accepted, and the other depot remembered its first answer. Fixed |
+| The other 3 | The script went on publishing at the old depot's own broker for half a second past `moved_at`. A mapping of `*` passes over a sensor that has left |
+
 **Seen, and left.** A repeat that is read by a newer mapping is rejected as a conflict, and raises `rejecting`, though it has counted once.
+
+## The simulator's messages
+
+A third of its seeds now share a broker for messages without times too. Of the first 700, four then failed.
+
+| Seed | Cause |
+|---|---|
+| 502 | A reading that was passed on had the same millisecond as one of the depot's own, which was then taken for spent. Fixed |
+| 523 | The inbox was read again after a crash, and a later reading made an earlier one seem not to have waited. Fixed |
+| 250, 559 | A message that was sent while its sensor was retired counts, once. In one it came to a second depot as the sensor was put there. In the other it was passed on to a depot that had yet to hear of the retirement. The promises allow both, and the oracle, which was left as it is, does not |
+
+## What a plain reading costs
+
+A depot's processor time, in seconds of user and system time, for JSON readings with their own times. Both are test builds, run side by side three times on a busy machine.
+
+| Batches | 0.5.0 | Now |
+|---|---|---|
+| 250 of 4,000 | 4.19, 3.83, 3.80 | 3.74, 3.51, 3.88 |
+| 2,500 of 40 | 1.86, 2.10, 2.02 | 1.90, 2.01, 1.94 |
+
+[Stamps in the log](../stamps-in-the-log.md#what-it-costs) has what a stamp costs. A broker's message at QoS 0 with no time now has a delivery's stamp, where it had the smallest kind.

@@ -115,7 +115,11 @@ impl<L: Log> Depot<L> {
             Search { depot: self, peer, sensor, among, stamps: StampReader::default(), matches: &mut matches };
         let outcome =
             points.iter().try_for_each(|it| search.match_same(it.0, it.1)).and_then(|()| search.match_alike(points));
-        let twins = Vec::from_iter(points.iter().map(|it| matches.matched.get(&it.0.time).copied()));
+        // One that an operator has accepted comes again as a plain reading.
+        let twin = |(point, untimed): &(Point, Option<Untimed>)| {
+            matches.matched.get(&point.time).copied().filter(|&it| it == Twin::Same || untimed.is_some())
+        };
+        let twins = Vec::from_iter(points.iter().map(twin));
         // Any other is logged with a stamp that says whose it is, and perhaps under another time.
         let unstamped = points.iter().zip(&twins).filter(|(it, twin)| twin.is_none() && it.1.is_none());
         matches.spent.extend(unstamped.map(|it| it.0.0.time));

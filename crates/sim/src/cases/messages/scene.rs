@@ -47,6 +47,8 @@ pub struct Scene {
     pub losses: u32,
     /// This depot cannot reach its broker, until the end.
     pub off_broker: Option<usize>,
+    /// This one's connection to its broker stands, and carries nothing.
+    pub stalled: Option<usize>,
     has_branches: bool,
     /// When each depot last came to its broker.
     connected_at: [Time; DEPOTS],
@@ -80,6 +82,7 @@ impl Scene {
             losses,
             shares_untimed: false,
             off_broker: None,
+            stalled: None,
             has_branches: false,
             connected_at: [0; DEPOTS],
             placings,
@@ -279,7 +282,8 @@ impl Scene {
             self.connected_at[depot] = self.now();
             self.doors.entry(node).or_default().connect(self.world.site(node), at);
         }
-        for (message, publication) in self.brokers[depot].send() {
+        let is_stalled = self.stalled == Some(depot);
+        for (message, publication) in if is_stalled { Vec::new() } else { self.brokers[depot].send() } {
             let Message { way, value, sent_at, .. } = self.messages[message];
             let is_like = |it: &Message| (it.way, it.value) == (way, value);
             // The last connection may have ended before it came, or before it was logged.
@@ -318,7 +322,7 @@ impl Scene {
                 self.note_acknowledgement(message, node, is_dead_letter);
             }
         }
-        if self.door(node).held.as_ref().is_some_and(Vec::is_empty) && self.rng.bool() {
+        if self.door(node).held.as_ref().is_some_and(Vec::is_empty) && !is_stalled && self.rng.bool() {
             let is_quiet = self.brokers[depot].is_empty();
             self.doors.entry(node).or_default().ping(self.world.site_mut(node), at, is_quiet);
         }
@@ -368,7 +372,7 @@ impl Scene {
 
     /// Ends every fault, waits until all has been delivered and judged, and asks the oracle.
     pub fn finish(&mut self) -> Result<()> {
-        (self.losses, self.off_broker) = (0, None);
+        (self.losses, self.off_broker, self.stalled) = (0, None, None);
         for depot in 0..DEPOTS {
             let disk = self.world.sites[depot].disk();
             (disk.fails_in_write, disk.spared_writes) = (None, 0);

@@ -129,6 +129,27 @@ fn a_stream_of_equal_messages_counts_once_though_some_waited_for_the_old_depot()
 }
 
 #[test]
+#[should_panic(expected = "a message counts too often")]
+fn known_issue_a_message_counts_at_both_depots_if_a_link_to_their_broker_stalls_through_a_move() {
+    let mut scene = Scene::new(0, all_at(Some((0, 0)))).unwrap();
+    (scene.shares_untimed, scene.stalled) = (true, Some(1));
+    scene.send(Way::Untimed, 1, 0);
+    scene.run_for(3000).and_then(|()| scene.apply(all_at(Some((1, 0))))).unwrap();
+    scene.run_for(4000).and_then(|()| scene.finish()).unwrap();
+}
+
+/// Its sensor has left and come back, so the first depot is asked about it again once it is accepted.
+#[test]
+fn a_twin_that_is_accepted_after_another_move_counts() {
+    let mut scene = door_moves(false, Some(1), None);
+    scene.apply(all_at(Some((2, 0)))).and_then(|()| scene.run_for(30_000)).unwrap();
+    scene.apply(all_at(Some((1, 0)))).and_then(|()| scene.run_for(30_000)).unwrap();
+    accept(&mut scene.world);
+    scene.finish().unwrap();
+    assert_eq!(tally(&scene), (8, 0));
+}
+
+#[test]
 fn equal_messages_at_a_broker_of_its_own_count_once_an_operator_accepts_them() {
     let mut scene = door_moves(false, Some(1), None);
     assert_eq!(tally(&scene), (4, 4));

@@ -47,6 +47,15 @@ fn two_messages_that_they_give_one_millisecond_both_count() {
     }
 }
 
+/// A limit: one request that was posted to both would leave the same bytes.
+#[test]
+fn equal_values_with_no_id_that_they_give_one_millisecond_are_one_reading() {
+    let mut scene = cut_off();
+    displace(&mut scene);
+    [SITE, CLONE].into_iter().for_each(|node| post(&mut scene, node, Way::Lines, ("plc lines=1\n".repeat(5000), None)));
+    assert!((5000..10_000).contains(&values_once_joined(scene).len()));
+}
+
 #[test]
 fn a_frame_that_they_read_by_different_mappings_counts_once() {
     let mut scene = cut_off();

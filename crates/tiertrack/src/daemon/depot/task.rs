@@ -311,14 +311,12 @@ impl Handle {
         self.call(move |task| task.depot.note_queue_taken(fleet)).await;
     }
 
-    /// Tells the depot how far it has caught up with its broker, if it waits for that. Returns the time that it still waits for, if any.
+    /// Tells the depot how far it has caught up with its broker, if it waits for that. Returns the next time worth telling, if any.
     pub async fn note_caught_up(&self, to: Time) -> Option<Time> {
         let awaited = Some(self.shown.awaits_broker_to.load(Relaxed)).filter(|&it| it > 0)?;
-        if to < awaited {
-            return Some(awaited);
-        }
         self.call(move |task| task.depot.note_caught_up(to)).await;
-        None
+        // One reading may be dated far ahead of the others that wait.
+        (to < awaited).then_some(awaited.min(to + 1000))
     }
 
     /// See [`Depot::list_loss`].
