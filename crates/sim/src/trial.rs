@@ -269,7 +269,9 @@ mod tests {
             World::Open(kept) if is_late(&kept.kind) && kept.fails_as_it_did() => Some(kept.plan),
             _ => None,
         });
-        for plan in late.take(2) {
+        let late = Vec::from_iter(late.take(2));
+        assert!(!late.is_empty(), "no open plan is late under its timing: seek new ones with --plans");
+        for plan in late {
             let summary = run_once(&plan, true, false).unwrap_or_else(|violation| panic!("{}", violation.details));
             assert!(summary.exercised["rows_checked"] > 0);
         }
