@@ -55,7 +55,7 @@ The plan of seed 832828 also has a clone, whose depot is stale after the outage 
 |---|---|---|
 | 3008854 | It passed 100 timings of 0.5.0. It fails at its own if notes do not follow their runs | As 805, and [an earlier fix](bugs/a-depots-note-stays-on-an-old-id.md) had most likely covered it |
 | 819093 | It passes 500 timings, and fails 6 of 24 just before c007d68f and none just after | Readings that were pending for the clock lost that doubt at a restart. They counted at once, 0.9 s ahead in log time, so their sensor was silent that much late. I had guessed at [log time that stood still](bugs/log-time-stands-still-after-an-offering.md) |
-| 3000997 | The seed fails under 0.5.0, and was shrunk there | A rebuilt depot lacked a spell, as in [510319](bugs/explanation-missing-after-a-rebuild.md). That is by its shape: the fix was not taken out to see |
+| 3000997 | The seed fails under 0.5.0, and was shrunk there afresh | A rebuilt depot lacked a spell. Its first plan had [been fixed already](true-runs.md#a-gap-is-never-an-answer), and I overwrote that by mistake. Both are kept, and pass |
 
 ## The judges
 
@@ -70,7 +70,7 @@ The judges of alarms, pages and notes were read against the manual by a model th
 | Notes | The same words at another date passed if they had been written anywhere at the depot | Only on that sensor and rule |
 | | A note whose run was not listed could be nowhere, and the roots could list one that nobody wrote | The audit log must have the first, and the second fails |
 | | Only a disk's own notes were demanded | So is each that its log has |
-| Pages | After the roots' time stepped back, a maintenance that was then ended or added rewrote what had already happened (3000535, 3005381). Nor did it see a window ended twice | **This is looser:** an excursion that was over and owed nothing need not page for a later change that is dated before its end |
+| Pages | After the roots' time stepped back, a maintenance that was then ended or added rewrote what had already happened (3000535, 3005381). Nor did it see a window ended twice | **This is looser:** an excursion that was over and owed nothing need not page for a change after such a step that is dated before its end. `pages_excused_by_a_step_back` counts those |
 | The outside check's, of `silent` | It knew nothing of `behind`. Under seed 8104 a logger's first reading was 11 days old, and its sensor was rightly silent | It allows `behind` only if the newest reading came over 5 minutes late. To demand it too passes that run, but needs the stored record to be made again, which is older than `behind` |
 
 In those two plans the product was right. One excursion had lain within a maintenance by every clock. The other had paged, and was over before its maintenance was asked for.

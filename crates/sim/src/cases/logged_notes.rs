@@ -36,16 +36,19 @@ fn shown(world: &World, id: &str) -> Vec<String> {
 
 #[test]
 fn a_note_that_only_a_hub_has_a_copy_of_outlasts_its_depots_disk() {
-    for (stale_after, loss) in [(10_000, WIPE), (10_000, RESTORE), (300_000, WIPE)] {
+    let losses = [(10_000, WIPE), (10_000, RESTORE), (300_000, WIPE)];
+    for (away_for, (stale_after, loss)) in
+        [0, 120_000, 3_600_000].into_iter().flat_map(|away| losses.map(|it| (away, it)))
+    {
         let mut world = with_an_excursion(stale_after);
-        play(&mut world, &[(BACKUP, 0), (ROOTS_GO, 0)]);
+        play(&mut world, &[(BACKUP, 0), (ROOTS_GO, away_for)]);
         let id = write(&mut world, WORDS);
         play(
             &mut world,
             &[(MEND, 4000), (loss, 0), (Action::Kill { node: HOME }, 0), (Action::Start { node: HOME }, 0)],
         );
         play(&mut world, &[(ROOTS_RETURN, 0), (START, 90_000)]);
-        assert_eq!(shown(&world, &id), [WORDS], "{stale_after}, {loss:?}");
+        assert_eq!(shown(&world, &id), [WORDS], "{away_for}, {stale_after}, {loss:?}");
         assert_eq!(at_root(world), [(id, WORDS.into())]);
     }
 }

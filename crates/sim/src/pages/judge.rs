@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use tiertrack_protocol::maintenance::{Maintenance, MaintenanceWindow};
+use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_query::{Extent, Time, Version};
 use tiertrack_root::{Acknowledgement, Change, Command, Excursion, ExcursionId, State};
 
@@ -24,9 +25,13 @@ pub struct Judge {
     pages: BTreeMap<String, Vec<Time>>,
     /// When each note that was made at the roots came. Its date may be anything, and is true if it is within a second of that.
     arrivals: BTreeMap<(String, String, String), Time>,
-    /// Those that were over, and were owed nothing, when a change of maintenance came that is dated before their ends. That takes a step of the
-    /// roots' time, or a reading that is dated ahead. It cannot undo what had already happened, so they may page for it, and need not.
+    /// The latest that the roots' time has been.
+    latest: Time,
+    /// Those that were over, and were owed nothing, when that time had stepped back and a change of maintenance came that is dated before their
+    /// ends. It cannot undo what had already happened, so they may page for it, and need not.
     paid: BTreeMap<String, Extent>,
+    /// How many of those did not.
+    excused: usize,
 }
 
 impl Judge {
@@ -34,8 +39,8 @@ impl Judge {
         let Command::Admin { time, change, .. } = command else { return };
         // Roots that take a change have gathered all that a restore can bring back.
         self.forget_what_a_restore_undid(state);
-        let ends_later =
-            |(_, it): &(ExcursionId, &Excursion)| matches!(change, Change::Maintain(_)) && it.end > Some(*time);
+        let rewrites_the_past = matches!(change, Change::Maintain(_)) && *time < self.latest - CLOCK_TOLERANCE;
+        let ends_later = |(_, it): &(ExcursionId, &Excursion)| rewrites_the_past && it.end > Some(*time);
         for (id, it) in state.excursions().newest_first(None, false).filter(ends_later) {
             if self.check_is_not_missed((id, it), *time, state, roster).is_ok() {
                 self.paid.insert(text_of(id, state), it.extent(id));
@@ -54,6 +59,7 @@ impl Judge {
 
     /// Call after each commit.
     pub fn note_arrivals(&mut self, now: Time, state: &State) {
+        self.latest = self.latest.max(now);
         for (id, it) in state.excursions().newest_first(None, false) {
             for note in it.notes().filter(|note| !is_staffs(note)) {
                 self.arrivals.entry((text_of(id, state), note.by.clone(), note.note.clone())).or_insert(now);
@@ -134,11 +140,18 @@ impl Judge {
         Ok(())
     }
 
-    pub fn check_none_is_missed(&self, now: Time, state: &State, roster: &Roster) -> Result<()> {
-        let record = state.excursions();
-        let all = record.newest_first(None, false);
-        all.filter(|it| !it.1.is_explained && !it.1.is_withdrawn() && !it.1.is_imported)
-            .try_for_each(|it| self.check_is_not_missed(it, now, state, roster))
+    pub fn check_none_is_missed(&mut self, now: Time, state: &State, roster: &Roster) -> Result<()> {
+        for (id, it) in state
+            .excursions()
+            .newest_first(None, false)
+            .filter(|it| !it.1.is_explained && !it.1.is_withdrawn() && !it.1.is_imported)
+        {
+            match self.check_is_not_missed((id, it), now, state, roster) {
+                Err(_) if self.paid.get(&text_of(id, state)) == Some(&it.extent(id)) => self.excused += 1,
+                verdict => verdict?,
+            }
+        }
+        Ok(())
     }
 
     fn check_is_not_missed(
@@ -149,8 +162,7 @@ impl Judge {
         roster: &Roster,
     ) -> Result<()> {
         let (extent, text) = (it.extent(id), text_of(id, state));
-        let free = self.last_free((id, extent), now, state, roster);
-        let Some(free) = free.filter(|_| self.paid.get(&text) != Some(&extent)) else { return Ok(()) };
+        let Some(free) = self.last_free((id, extent), now, state, roster) else { return Ok(()) };
         let is_held = |time| self.is_held(id, time, state, roster);
         // A reading may be dated ahead, so only the end of a hold is a time by the roots' clock.
         let from = if extent.start < free && is_held(free - 1) { free } else { Time::MIN };
@@ -173,12 +185,13 @@ impl Judge {
         Ok(())
     }
 
-    pub fn outcomes(&self) -> [(&'static str, u64); 3] {
+    pub fn outcomes(&self) -> [(&'static str, u64); 4] {
         let again = self.pages.values().filter(|times| times.len() > 1).count();
         [
             ("maintenances", self.windows.len()),
             ("excursions_paged", self.pages.len()),
             ("excursions_paged_again", again),
+            ("pages_excused_by_a_step_back", self.excused),
         ]
         .map(|(name, count)| (name, count as u64))
     }

@@ -36,7 +36,7 @@ impl OnCall {
         OnCall { alertmanager: Alertmanager::new(rng.fork()), rng, look_at: 0, judge: Judge::default() }
     }
 
-    pub fn outcomes(&self) -> [(&'static str, u64); 3] {
+    pub fn outcomes(&self) -> [(&'static str, u64); 4] {
         self.judge.outcomes()
     }
 }
@@ -103,7 +103,7 @@ impl World {
 
     /// Call at rest.
     pub fn check_pages(&mut self) -> Result<()> {
-        let Some(on_call) = &self.on_call else { return Ok(()) };
+        let Some(on_call) = &mut self.on_call else { return Ok(()) };
         let time = self.control.time(self.now);
         on_call.judge.check_none_is_missed(time, &self.control.state, &self.oracle.roster)?;
         on_call.alertmanager.firing().try_for_each(|id| judge::check_may_fire(id, &self.control.state))
