@@ -14,6 +14,7 @@ pub mod rehearsal;
 mod run;
 mod tally;
 pub mod tape;
+mod vault;
 
 use rayon::prelude::*;
 use tiertrack::workload::generate::{Shape, Workload};

@@ -23,6 +23,7 @@ use super::control_room::ControlRoom;
 use super::network::{LATENCY, Network};
 use super::node::{Feed, Machine, Node, START, depot_config, now, route};
 use super::tally::Tally;
+use super::vault::Scales;
 use crate::bench::edits::{PAST_BEFORE_RUN, random_edits};
 use crate::bench::gateway::Gateway;
 use crate::bench::plan::{Dice, Scenario};
@@ -39,6 +40,10 @@ pub struct Args {
     /// Print each fault, and each message that reaches a root.
     #[arg(long)]
     trace: bool,
+    // Gives the figures in docs/vault.md. Off because it applies every command twice. Turn it on to price a store. See journal/vault.md.
+    /// Print what the roots would write to a vault. It needs a run of over a minute.
+    #[arg(long)]
+    weigh_vault: bool,
 }
 
 /// Nodes are numbered depots first, then hubs, then roots.
@@ -53,7 +58,7 @@ struct World {
     outages: Vec<Outage>,
 }
 
-pub fn run(Args { bench: args, trace }: Args) -> Result<()> {
+pub fn run(Args { bench: args, trace, weigh_vault }: Args) -> Result<()> {
     let (dir, plan) = (tempfile::tempdir()?, &args.plan);
     plan.validate()?;
     write_fleet(&args, dir.path())?;
@@ -68,6 +73,7 @@ pub fn run(Args { bench: args, trace }: Args) -> Result<()> {
     });
     let fleet = Arc::new(tiertrack_check::fleet::Fleet::load(dir.path())?);
     let workload = Box::leak(Box::new(Workload::new(dir.path(), fleet.clone(), plan.clone(), START)?));
+    let mut scales = weigh_vault.then(|| Scales::new(&state));
     let mut world = World::new(workload, state, args.roots.unwrap_or(plan.roots()))?;
 
     let mut edits = VecDeque::from(random_edits(plan, queries.into_keys().collect()));
@@ -87,9 +93,13 @@ pub fn run(Args { bench: args, trace }: Args) -> Result<()> {
             };
             room.commit(at, Command::Admin { who: "lab".to_owned(), time: START + at, change });
         }
+        if let Some(scales) = &mut scales {
+            room.commands.iter().for_each(|(at, command)| scales.note(*at, command));
+        }
         tally.note(at + LATENCY, room, world.network.ingress);
     }
     let roots = Vec::from_iter(world.nodes[world.network.first_root..].iter().map(|root| root.name.clone()));
+    scales.iter().for_each(Scales::print);
     tally.print(&Faults::new(&fleet, &roots, 0, world.outages.clone())?, &world.room().state);
     Ok(())
 }

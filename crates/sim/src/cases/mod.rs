@@ -88,6 +88,7 @@ mod unlisted_runs;
 mod unsettled;
 mod unsigned;
 mod uplink_status;
+mod vault_costs;
 
 use std::collections::BTreeMap;
 
