@@ -40,6 +40,10 @@ Only set-up makes a folder now, or roots whose own state shows that they never h
 - **An image under 16 objects old went back with the vault in reach.** Those were taken for a failed leader's unapplied tail, which is up to 8 s of a quiet network. A root on an unproven disk now proposes that tail. Loading it would have made each power cut wait for most hubs.
 - **An epoch forgot that tokens were in doubt,** between a hub's proof and the reading of its revocations. And a root with no file saved the loaded history, and after a restart was its own witness.
 - **A heartbeat comes only every 10 s.** We had taken it for one a beat. So the last seconds are [a limit](../docs/known-issues/limits.md). A hub keeps what it has reported until that same heartbeat, and reports it again at its first sync: in 48 simulated runs with a vault 1 to 9 s old, no coverage went back. To close the rest, each report would have to be acknowledged before it is published, at a packet each.
+- **A doubt outlasted the vault's return** in 3 of 20 runs of real processes under load. The dead leader had left a tail, so the vault was loaded, and that waits for most hubs. The tail now replaces the state and stays in doubt, which the same listing ends.
+- **A hub forgot the version at a reboot,** with the rest of a file that is dated by the monotonic clock. A second reader found it. Tests had only restarted the process.
+- **A mistaken founding spoiled the real vault** if that was put in its place, since a leader writes before its first listing. An outside test found it. A load now passes over a later group that claims to be whole and has no state there.
+- **The first hub is a trade-off, and no limit:** a second hub has the fact. It is [a known issue](../docs/known-issues/wrong/a-founding-believes-the-first-hub-to-link.md).
 
 ## States that are saved
 

@@ -36,7 +36,7 @@ Counts were exact wherever the roots answered that check, but see "Wrong guesses
 | The 30 newest objects deleted | Coverage went back 8 s, with no epoch | [Mended](../vouching.md). Only the format's page had said so |
 | A lone root's old image, with the vault away | `version` went back, with no epoch | [Mended](../vouching.md) |
 | New machines, with the vault's folder missing | The root made it, and founded a new network. The guide said that this never happens | [Mended](../vouching.md) |
-| New machines and an empty vault | `version` 3 after 95, and no coverage, for all 12 s that the hubs were away. Then an epoch | [A limit](../../docs/known-issues/limits.md). But `version` would rise if every founding began it at the time. Since [narrowed](../vouching.md) |
+| New machines and an empty vault | `version` 3 after 95, and no coverage, for all 12 s that the hubs were away. Then an epoch | Taken for a limit. But `version` would rise if every founding began it at the time. Since [narrowed](../vouching.md) |
 | The same, and then the guide's remedy: a hub's `history` | The file was ignored, depots stayed `held`, and a warm sensor was not listed in 30 s. It worked once the vault was emptied too | [Mended](../vouching.md) |
 | New machines, a vault that lacks a revocation, and the hubs away | The revoked administrator's token read, gave up both hubs, and made a token. It got 401 once a hub linked | [Mended](../vouching.md) |
 | The same, but no hub had heard of the gap | No epoch, and the revoked token worked again | The gap that the guide describes |

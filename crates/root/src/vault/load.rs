@@ -57,6 +57,10 @@ fn alone(step: VaultStep) -> Entries {
     vec![vec![Command::Vault(step)]]
 }
 
+fn in_place_of_all(state: &State) -> Entries {
+    VaultStep::parts_of(state).into_iter().map(|part| vec![part]).collect()
+}
+
 impl Heir {
     pub fn of(state: &State) -> Heir {
         let doubted = state.doubted_place();
@@ -100,7 +104,7 @@ impl Heir {
     /// Whether the vault may have a later state than its own, by a listing.
     fn may_be_behind(&self, contents: &Contents) -> bool {
         // A leader that failed leaves up to a window of commands that were never applied.
-        let unapplied = if matches!(self.disk, Disk::Doubted { .. }) { 0 } else { WINDOW };
+        let unapplied = if self.disk == (Disk::Doubted { is_old: true }) { 0 } else { WINDOW };
         let of_last_leader = contents.log_after(self.position).filter(|it| it.end().writer() == self.writer);
         let has_later_state = contents.states().next() > Some(self.position);
         match self.standing {
@@ -146,7 +150,18 @@ impl Heir {
         if self.may_be_behind(contents)
             && let Some(state) = self.load(names, shelf, time, restore_id)?
         {
-            return Ok(Vec::from_iter(VaultStep::parts_of(&state).into_iter().map(|part| vec![part])));
+            return Ok(in_place_of_all(&state));
+        }
+        // Its log has moved on since the doubt began, so the tail cannot simply be proposed.
+        if self.disk == (Disk::Doubted { is_old: false })
+            && self.is_within(contents)
+            && contents.end().writer() == self.writer
+            && !contents.chain(self.position).is_empty()
+            && let Some((mut state, true)) = replay(names, shelf, &History::default())?
+            && state.vault_position() > self.position
+        {
+            state.apply(Command::Vault(VaultStep::Doubt(time)));
+            return Ok(in_place_of_all(&state));
         }
         Ok(match self.disk {
             Disk::Unproven if self.is_within(contents) => self.tail(contents, shelf)?,
@@ -223,6 +238,12 @@ pub fn replay(names: &[Name], shelf: &mut impl Shelf, file: &History) -> Result<
     let newest_state = contents.states().next().unwrap_or_default();
     let last = contents.log_after(newest_state).next_back();
     let claim = last.map(|name| read_log(name, &read_one(shelf, name)?).map(|it| it.0)).transpose()?;
+    // A group that has a whole vault has a state in it. So this one's was another, and this vault was put in its place.
+    if let (Some(Claim::WholeTo(_)), Some(stray)) = (claim, last.map(|it| it.end().group))
+        && contents.states().next().is_some_and(|it| it.group < stray)
+    {
+        return replay(&Vec::from_iter(names.iter().copied().filter(|it| it.end().group != stray)), shelf, file);
+    }
     let wanted = if let Some(Claim::WholeTo(to)) = claim { to.max(newest_state) } else { newest_state };
     let mut first_failure = None;
     for start in contents.states().take(2) {

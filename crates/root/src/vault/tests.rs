@@ -365,6 +365,16 @@ fn a_disk_that_no_vault_vouches_for_goes_on_once_the_hubs_or_the_vault_do() {
 }
 
 #[test]
+fn a_vault_that_returns_with_a_failed_leaders_last_commands_needs_no_hub_to_end_a_doubt() {
+    let mut rig = Rig::whole(5);
+    let mut heir = Rig::new(reboot(&rig.state, None), Store::default(), 5);
+    rig.run(500);
+    heir.run(3000);
+    let state = inherit(heir.state, &rig.store);
+    assert!(!state.withholds_answers() && state.recorded_time() >= rig.state.recorded_time());
+}
+
+#[test]
 fn a_disk_that_a_hub_shows_to_be_old_awaits_the_vault_and_is_an_epoch_if_that_is_empty() {
     let mut rig = Rig::whole(5);
     let mut heir = Rig::new(reboot(&rig.state, None), Store::default(), 5);
@@ -417,4 +427,17 @@ fn the_first_foundings_history_or_vault_is_chosen_over_a_mistaken_ones() {
     assert!(!found(&real, &mistaken).is_founded(), "the file is ignored");
     assert_eq!(found(&mistaken, &real).founded_at(), Some(1));
     assert_eq!(inherit(restored(&real.state), &mistaken.store).founded_at(), Some(1));
+}
+
+#[test]
+fn what_other_roots_write_before_they_notice_that_the_vault_is_not_theirs_is_passed_over() {
+    let (real, mut mistaken) = (Rig::whole(5), founded_at(2));
+    mistaken.apply(Command::Vault(VaultStep::Reign { group: Some(9) }));
+    let mut mistaken = Rig::new(mistaken, Store::default(), 5);
+    mistaken.run(3000);
+    mistaken.store = real.store.clone();
+    mistaken.run(20_000);
+    assert!(mistaken.store.0.len() > real.store.0.len() && mistaken.state.vault_failure().is_some());
+    let (loaded, is_whole) = mistaken.store.load().unwrap();
+    assert!(is_whole && loaded.snapshot() == real.store.load().unwrap().0.snapshot());
 }

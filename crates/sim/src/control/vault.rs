@@ -164,7 +164,14 @@ impl ControlRoom {
         let Some(vault) = &mut self.vault else { return };
         vault.wake_at = NEVER;
         while let Some(first) = vault.under_way.first_entry().filter(|it| it.key().0 <= at) {
-            let (ticket, request) = first.remove();
+            let ((_, draw), (ticket, request)) = first.remove_entry();
+            // Between two loads, lost roots' write would give the second a command that no judge has seen. So it lands later still.
+            if let (Request::Write(object), Standing::Loaded { .. }) = (&request, self.state.vault())
+                && object.name.end().group < self.state.vault_writer().0
+            {
+                vault.under_way.insert((at + 500, draw), (ticket, request));
+                continue;
+            }
             let reply = vault.carry_out(request, ticket.map(|_| &self.state));
             if let Some(((ticket, shipper), leader)) = ticket.zip(vault.shipper.as_mut()).zip(self.leader) {
                 shipper.replied(self.roots[leader].clock.now(at).mono, ticket, reply);

@@ -36,7 +36,7 @@ fn count_and_tell_hubs(network: &Network) -> u64 {
 }
 
 #[test]
-fn an_old_copy_of_the_vault_begins_an_epoch_though_every_node_has_restarted() {
+fn an_old_copy_of_the_vault_begins_an_epoch_though_every_hub_has_rebooted() {
     let mut network = Network::start();
     let (vault, old) = (network.path("network/vault"), network.path("old"));
     await_vault(&network, "r1", "whole");
@@ -48,6 +48,14 @@ fn an_old_copy_of_the_vault_begins_an_epoch_though_every_node_has_restarted() {
     network.wipe("r1");
     fs::remove_file(network.node("r1").tls.join("witness")).unwrap();
     copy(&old, &vault);
+    for hub in ["h1", "h2"] {
+        network.kill(hub);
+        // The last boot's clock had run further than this one's has.
+        let path = network.node(hub).data.join("minute");
+        let mut saved: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        saved[1] = json!(1_u64 << 40);
+        fs::write(path, saved.to_string()).unwrap();
+    }
     ["h1", "h2", "r1"].into_iter().for_each(|node| network.restart(node));
     await_refusal(&network, "--call-it-a-restore");
     assert!(network.api("r1").get("/api/v1/audit").unwrap().to_string().contains("told of a later state"));
