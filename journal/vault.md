@@ -50,4 +50,20 @@ Of the 39 open plans that had a restore, 32 passed under all 24 timings as soon 
 
 ## What it costs
 
-The demo wrote 112 objects of 32,876 bytes in all in 30 s, to a folder. Its state was 55 KB. In the state machine's own test, a command waits 100 to 121 ms at 100 ms a write. Lag and recovery have not been measured on real processes, and no state of the national fleet's size has been shipped.
+The demo wrote 112 objects of 32,876 bytes in all in 30 s, to a folder. Its state was 55 KB. In the state machine's own test, a command waits 100 to 121 ms at 100 ms a write. Lag and recovery have not been measured on real processes.
+
+These are in the simulator's virtual time, since the machine was busy: three roots, four hubs, 32 depots and 24 seeds (`cases/vault_costs.rs`). Each is a mean, and then the 99th percentile, which for a recovery is the worst. Coverage's age stands for lag.
+
+| Vault | Coverage's age | A hub is killed | The leader is killed | Every root is lost |
+|---|---|---|---|---|
+| None | 1,152; 2,140 ms | 1,756; 2,180 ms | 1,451; 2,510 ms | An epoch |
+| 2 ms a write, for a folder | 1,172; 2,165 ms | 1,759; 2,170 ms | 1,479; 2,530 ms | 1,439; 4,030 ms |
+| 100 ms a write | 1,270; 2,267 ms | 1,870; 2,260 ms | 1,691; 2,770 ms | 2,716; 4,520 ms |
+
+The last column leaves out the time to start, to read the vault and to compare states.
+
+A calm rehearsal of Coldway, passed through the real shipper, wrote 10.3 objects and 10.8 kB a second, and its state was 1.0 MB.
+
+In [the national run](where-the-time-goes.md), with MinIO, the vault was whole throughout. A state of 34 to 71 MB went about every 70 s. The longest wait for new coverage around 16 of them was 0.21 to 0.51 s, against 0.20 to 0.45 s elsewhere, so shipping made no pause. That was before a state [called for a comparison](vouching.md#states-that-are-saved).
+
+**The guide's bound on writes was wrong.** It said 26 million a month at any size, from the 100 ms that routine reports share. The national run made 41 to 46 a second, or 110 million. The likely cause is that what cannot wait goes 20 ms apart, and a large fleet nearly always has some. It has not been traced.
