@@ -56,6 +56,7 @@ impl Supervisor {
         loop {
             self.await_ready(&mut unready, REMINDER, |_| true).await?;
             let Some(&last) = unready.last() else { break };
+            tracing::info!("up to {} of {} nodes are not ready", unready.len(), self.nodes.len());
             // The others may be waiting only for the roots.
             for index in unready.iter().copied().filter(|&it| it == last || self.nodes[it].role == Role::Root) {
                 let Node { name, log, http, .. } = &self.nodes[index];

@@ -46,6 +46,10 @@ impl Founding {
             !file.revocations().tokens.contains(&admin),
             "the token in --token-file has been revoked; put a new one there"
         );
+        tracing::info!(
+            "founding the network from {}, which takes a minute for 7 million sensors",
+            self.fleet.display()
+        );
         let catalog = {
             let folder = tiertrack_query::Founding::read(&self.fleet)?;
             folder.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
