@@ -73,6 +73,7 @@ Every batch of one depot in 50 was kept, with 918 that went unanswered in the po
 | First run | 600 | 2.2 million | 7,193 | 69,676 | 21,385 | 27,660 | 0 |
 | Second run | 600 | 8.8 million | 25,430 | 247,710 | 80,221 | 97,704 | 0 |
 
+The judge found each of four errors that we put in a copy of the record: in a count, a mean, an open window and a settled one.
 No coverage went back in any root's stream, and no sampled depot showed a loss or a reset. We ended both runs before every depot was current, so 989 and 15,883 readings were not yet covered, and promise 1 is not shown for those.
 Promise 6 was not judged, but depots were stale for minutes, at times with no hub throttled. Not checked: rows of several depots, relabelled depots' values, excursions, alarms, hubs' copies and the archive.
 
@@ -83,6 +84,24 @@ There were 86 moves a second with no fault, and 892 depots turned stale in 95 s.
 
 In the sixth minute the archive's first merge began. It made a folder and a file for each sensor: 620,000 at h001, in under four minutes and with up to 1.2 cores, though that archive had no disk to wait for. Moves rose to 118 a second.
 Stopping the merge did not bring calm back.
+
+## Counts on one machine
+
+`tiertrack-lab large-hub CASE` plays a hub of 3,000 depots and eleven of 55, at peak, for 40 s of virtual time. Its ceilings are a fifth over these. Two runs of each case on a busy host gave the same moves and bytes.
+
+| Case | Stores stale at the end | Moves | Hubs' bytes, coded or decoded | The most in one step | The root's bytes |
+|---|---|---|---|---|---|
+| `calm` | 0 | 0 | 12.1 MB | 28 kB | 2.1 MB |
+| `query` | 1 | 0 | 18.9 MB | 434 kB | 2.9 MB |
+| `kill` | 2 | 2,973 | 22.3 MB | 3.8 MB | 6.6 MB |
+
+Work takes no time there, so nothing tips over, and these show bottlenecks 2 and 6 by their cause alone. It does not count sums or ceilings, which are bottleneck 5. We did not trace the three stale stores.
+
+## What is still hard for an operator
+
+`up` now says how many nodes it may still be waiting for, and a root says that it is founding the network. While it does, its 503 still says that it is reading the vault.
+Healthy hubs logged the error "this hub lacks the fleet's history" 34 times. `deploy` took 68 s on a busy machine, the limit must be worked out by hand as `--tune limit=0.1786`, and the root's log does not tell a busy hub from a dead one, or say why a depot moved.
+A request for the status took 78 ms, and 354 at worst. We did not try `alarms` or `fleet apply`.
 
 ## Wrong guesses
 

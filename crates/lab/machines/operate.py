@@ -85,6 +85,8 @@ def open_screens(machine: Machine, national: int, of_depots: int, seconds: int) 
                 headers = f"Host: {root.netloc}\r\nAuthorization: Bearer {network.token}\r\nAccept-Encoding: gzip"
                 writer.write(f"GET /api/v1/answers/stream?{parameters} HTTP/1.1\r\n{headers}\r\n\r\n".encode())
                 status = (await reader.readline())[9:12].decode()
+                if status != "200":
+                    status += " " + (await reader.read(1 << 16)).partition(b"\r\n\r\n")[2].decode()
                 while status == "200" and (data := await reader.read(1 << 16)) and not data.endswith(b"\n0\r\n\r\n"):
                     longest, last, received = max(longest, now() - (last or now())), now(), received + len(data)
             ends[f"{kind} ended, {status}"] += 1

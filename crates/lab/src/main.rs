@@ -34,6 +34,8 @@ enum Command {
     Clinics(bench::quiet::Args),
     /// Measure Prometheus federation, or tiertrack in the same way.
     Federation(tiertrack_lab::federation::Args),
+    /// Count the work of a hub of 3,000 depots in virtual time, and hold it to ceilings.
+    LargeHub(tiertrack_lab::traffic::large_hub::Args),
     /// Play a scenario of `bench` in virtual time, and count what it asks of the traffic limit.
     Rehearse(tiertrack_lab::traffic::rehearsal::Args),
     /// Time the root's applying of the commands that `traffic --record` wrote.
@@ -55,6 +57,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Feed(args) => bench::feeding::run(args)?,
         Command::Clinics(args) => bench::quiet::run(args)?,
         Command::Federation(args) => tiertrack_lab::federation::run(args).map(|()| true)?,
+        Command::LargeHub(args) => tiertrack_lab::traffic::large_hub::run(args)?,
         Command::Rehearse(args) => tiertrack_lab::traffic::rehearsal::run(args).map(|()| true)?,
         Command::Replay(args) => tiertrack_lab::traffic::tape::replay(args).map(|()| true)?,
         Command::Scale(args) => tiertrack_lab::scale::run(args)?,

@@ -7,6 +7,7 @@
 mod control_room;
 mod estimates;
 mod lags;
+pub mod large_hub;
 mod network;
 mod node;
 mod parts;

@@ -69,6 +69,19 @@ pub enum Machine {
     OneOfRoots(usize, Arc<Mutex<ControlRoom>>),
 }
 
+/// The bytes that a node has coded and decoded. Unlike its processor time, a busy host cannot change them.
+#[derive(Clone, Copy, Default)]
+pub struct Work {
+    pub bytes: u64,
+    pub most_in_a_step: u64,
+}
+
+impl Work {
+    pub fn plus(self, other: Work) -> Work {
+        Work { bytes: self.bytes + other.bytes, most_in_a_step: self.most_in_a_step.max(other.most_in_a_step) }
+    }
+}
+
 pub struct Node {
     pub name: String,
     pub machine: Machine,
@@ -76,6 +89,7 @@ pub struct Node {
     pub paused_until: Millis,
     pub effects: Vec<(Millis, Effect)>,
     pub taps: Option<Taps>,
+    pub work: Work,
     /// In order of time.
     inbox: VecDeque<(Millis, Arrival)>,
     wake_at: Millis,
@@ -91,6 +105,7 @@ impl Node {
             paused_until: 0,
             effects: Vec::new(),
             taps,
+            work: Work::default(),
             inbox: VecDeque::new(),
             wake_at: 0,
         }
@@ -112,6 +127,11 @@ impl Node {
             Machine::Hub(hub) => hub.traffic(),
             Machine::Root(root, ..) => root.traffic(),
         }
+    }
+
+    /// The hub that a depot reports to.
+    pub fn hub(&self, at: Millis) -> Option<String> {
+        if let Machine::Depot(depot, ..) = &self.machine { depot.status(now(at)).hub } else { None }
     }
 
     /// When it next has anything to do.
@@ -152,6 +172,7 @@ impl Node {
     }
 
     fn step(&mut self, at: Millis, event: Event) {
+        let heard = if let Event::Received(_, bytes) = &event { bytes.len() } else { 0 };
         let effects = match &mut self.machine {
             Machine::Depot(depot, ..) => depot.step(now(at), event),
             Machine::Hub(hub) => hub.step(now(at), event),
@@ -160,6 +181,9 @@ impl Node {
                 root.step(now(at), state, event, |command| tape.iter_mut().for_each(|tape| tape.note(at, command)))
             }
         };
+        let sent = effects.actions.iter().map(|it| if let Effect::Send(_, bytes) = it { bytes.len() } else { 0 });
+        let bytes = (heard + sent.sum::<usize>()) as u64;
+        self.work = self.work.plus(Work { bytes, most_in_a_step: bytes });
         self.carry_out(at, effects);
     }
 

@@ -16,7 +16,7 @@ use tiertrack_root::{Change, Command, Solo, State};
 
 use super::lags::Lags;
 use super::network::{LATENCY, Network};
-use super::node::{Machine, Node, START, depot_config, feed_from, now, route};
+use super::node::{Machine, Node, START, Work, depot_config, feed_from, now, route};
 use super::parts::{self, Parts};
 use super::tape::Tape;
 use super::{Args, estimates};
@@ -63,6 +63,12 @@ pub struct Outcome {
     pub lag_p99: Millis,
     /// How long the depots that the fault touched took to be current again, and the most uplink that one used meanwhile.
     pub recovery: Option<(Millis, i64)>,
+    /// After the warm-up. A move is seen if it lasts for a second.
+    pub moves: u64,
+    pub hubs_work: Work,
+    pub roots_work: Work,
+    /// The age of each depot's coverage at the end, if it has had a path.
+    pub last_ages: Vec<Option<Millis>>,
     pub parts: Parts,
     pub estimates: Option<String>,
 }
@@ -85,8 +91,12 @@ struct World {
 }
 
 pub fn run(args: &Args, tuning: Tuning) -> anyhow::Result<Outcome> {
-    let (fleet, mut rng) = (args.shape.fleet(), ChaCha8Rng::seed_from_u64(args.shape.seed));
-    let mut world = World::new(args, &fleet, tuning, &mut rng)?;
+    run_on(&args.shape.fleet(), args, tuning)
+}
+
+pub fn run_on(fleet: &Fleet, args: &Args, tuning: Tuning) -> anyhow::Result<Outcome> {
+    let mut rng = ChaCha8Rng::seed_from_u64(args.shape.seed);
+    let mut world = World::new(args, fleet, tuning, &mut rng)?;
     let depots = fleet.depots.len();
     let lost_hubs = (0..fleet.hubs.len()).step_by(if args.fault == Some(Fault::Sixth) { 6 } else { usize::MAX });
     let is_victim = |depot: &usize| {
@@ -110,8 +120,9 @@ pub fn run(args: &Args, tuning: Tuning) -> anyhow::Result<Outcome> {
     // As in `bench`, about one depot in a hundred is offline, each for one to five minutes.
     let mut drops: Vec<Millis> = (0..((depots + 50) / 100).max(1)).map(|_| rng.random_range(5000..15_000)).collect();
     let (mut outcome, mut samples, mut at_healing) = (Outcome::default(), Vec::new(), Vec::new());
-    let mut lags = Lags::new(depots);
-    for at in (0..warm + args.seconds * 1000 + outage).step_by(LATENCY as usize) {
+    let (mut lags, mut last_hubs) = (Lags::new(depots), vec![None; depots]);
+    let end = warm + args.seconds * 1000 + outage;
+    for at in (0..end).step_by(LATENCY as usize) {
         for next in drops.iter_mut().filter(|next| **next <= at) {
             *next += rng.random_range(60_000..=300_000);
             let until = &mut world.network.cut_until[rng.random_range(0..depots)];
@@ -156,6 +167,10 @@ pub fn run(args: &Args, tuning: Tuning) -> anyhow::Result<Outcome> {
             let connected = (0..depots).filter(|&depot| world.network.cut_until[depot] + GRACE <= at);
             outcome.oldest = connected.map(|depot| at - world.covered_to(depot)).fold(outcome.oldest, Millis::max);
             outcome.held += world.state().status().held_rows;
+            for (last, hub) in last_hubs.iter_mut().zip(&world.nodes).filter_map(|(last, it)| Some((last, it.hub(at)?)))
+            {
+                outcome.moves += u64::from(last.replace(hub.clone()).is_some_and(|last| last != hub));
+            }
         }
         for depot in 0..depots {
             let counts = at >= warm && world.network.cut_until[depot] + GRACE <= at;
@@ -163,6 +178,7 @@ pub fn run(args: &Args, tuning: Tuning) -> anyhow::Result<Outcome> {
         }
         if at == warm {
             world.nodes.iter_mut().flat_map(|node| &mut node.taps).for_each(|taps| taps.parts.clear());
+            world.nodes.iter_mut().for_each(|node| node.work = Work::default());
         }
         let due: Vec<_> = world.nodes.iter_mut().filter(|node| node.due_at() < at + LATENCY).collect();
         due.into_par_iter().for_each(|node| node.run_until(at + LATENCY));
@@ -178,6 +194,10 @@ pub fn run(args: &Args, tuning: Tuning) -> anyhow::Result<Outcome> {
     outcome.uplink = (last.uplink - first.uplink) as f64 / seconds / depots as f64;
     outcome.rebalancing = last.rebalance as f64 / last.report as f64;
     outcome.throttled = (last.throttled - first.throttled) as f64 / seconds / fleet.hubs.len() as f64;
+    outcome.hubs_work = world.nodes[world.hubs.clone()].iter().map(|hub| hub.work).fold(Work::default(), Work::plus);
+    outcome.roots_work = world.nodes[world.hubs.end].work;
+    let age = |depot: usize| (world.network.cut_until[depot] + GRACE <= end).then(|| end - world.covered_to(depot));
+    outcome.last_ages = (0..depots).map(age).collect();
     outcome.estimates = args.estimates.then(|| estimates::table(world.state(), tuning.beat.as_millis()));
     for (name, cost) in world.nodes.into_iter().flat_map(|node| node.taps).flat_map(|taps| taps.parts) {
         parts::add(&mut outcome.parts, name, cost);
