@@ -85,7 +85,11 @@ Eight plans and seeds were left. We looked for one state that they shared, and f
 | 6100269 | It had passed only for being given a vault. A rule ended while a depot had no sensor, so no cursor said that it was past that end. The rule then followed the depot's first sensor for one step | An event is dropped if the log had heard of the end before its step began |
 | 930403 | The judge placed a rule's end a minute late. A hub had joined the reports of a disk and of its damaged self, which logs no reset | The judge follows both |
 
-Plan 1381 stays open. It passed under 300 timings, and under 300 more with its steps moved, so we could not trace it.
+Plan 1381 passed under 300 timings, and under 400 more with its steps moved by up to 300 ms. One such variant failed on release 0.5.0, and its cause was still in the code.
+A depot's list that is made afresh keeps an excursion whose id the roots gave. The first run that was found again took that one, however much later it was, since an open run overlaps all that follows.
+The ids were then out of order, so the end of the next run did not find it, and the siren sounded for good. A kept excursion now goes only to a run that has reached its start. Only a unit test fails without that.
+
+Seed 3000325 passes on 0.5.0 too, so it could not be traced.
 
 ### An owed recheck
 

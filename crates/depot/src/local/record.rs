@@ -289,6 +289,11 @@ impl Record {
             return self.restate((name, depot), &Restatement::of_one_run(event, start, end), is_of_new_rule);
         }
         // While a rule is followed again, a run is open that has ended before those after it.
+        let has_begun = |it: &LocalExcursion| {
+            let newest = depot.log.tip_at(at).ok().and_then(|tip| depot.numbering.relabels.newest(sensor, &tip.last));
+            it.extent.start <= newest.map_or(at, |it| it.time)
+        };
+        keys.retain(|key| !self.0[key].is_interrupted || has_begun(&self.0[key]));
         let first = keys.first().copied();
         keys.retain(|key| Some(*key) == first || !self.0[key].is_interrupted || self.0[key].listed_at <= at);
         let resumed = |it: &LocalExcursion| match it.is_interrupted {
@@ -463,7 +468,54 @@ impl Record {
 
 #[cfg(test)]
 mod tests {
+    use tiertrack_protocol::{DepotConfig, Now, Route};
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, MemoryLog, Reading, RuleText};
+
     use super::*;
+    use crate::Config;
+
+    const T: Time = 1_800_000_000_000;
+
+    /// It has one rule, and its sensor has read each second for 100 s.
+    fn depot() -> Depot<MemoryLog> {
+        let fleet = Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: vec![] }],
+            sensors: vec![FleetSensor { name: "s".into(), depot: "d".into(), labels: vec![] }],
+            ..Fleet::default()
+        };
+        let rule = RuleText { when: "value > 8".into(), held_for: "5s".into(), ..RuleText::default() };
+        let catalog = Catalog::found(&fleet, &[].into()).unwrap().with_rules(&[("r".into(), rule)].into()).unwrap();
+        let config = DepotConfig::new(catalog.compiler().layout(0).into(), Default::default(), Default::default());
+        let mut log = MemoryLog::new();
+        for time in (T..T + 100_000).step_by(1000) {
+            log.append(time, 1, &[Reading { sensor: 0, time, value: 0 }]).unwrap();
+        }
+        let (hubs, now) = (vec![Route { name: "h".into(), address: String::new() }], Now::from_millis(0, T + 100_000));
+        let settings = Config { hubs, boot: 2, retention: 0, longest_for: 0, look_back: Default::default() };
+        let mut depot = Depot::new(settings, log, now).unwrap();
+        let numbering = depot.renumber(now, &config.layout).unwrap();
+        depot.save_note(config.into(), numbering.into(), 0).unwrap();
+        depot
+    }
+
+    #[test]
+    fn an_excursion_that_is_kept_for_its_id_goes_to_no_earlier_run_when_the_list_is_made_afresh() {
+        let (depot, mut record, starts) = (depot(), Record::default(), [10_000, 40_000, 70_000].map(|it| T + it));
+        let follow = |record: &mut Record| {
+            for start in starts {
+                for (at, stage) in [(5000, Stage::Confirmed(start)), (9000, Stage::Ended(start + 9000))] {
+                    record.take(("d", &depot), ExcursionEvent { at: start + at, stage, ..Default::default() }, false);
+                }
+            }
+            Vec::from_iter(record.0.iter().map(|(key, it)| (key.2, it.extent.start, it.extent.end)))
+        };
+        let listed = starts.map(|start| (start, start, Some(start + 9000)));
+        assert_eq!(follow(&mut record), listed);
+        record.0.values_mut().next_back().unwrap().is_named_by_roots = true;
+        record.go_back_to(-1);
+        assert_eq!(follow(&mut record), listed);
+    }
 
     #[test]
     fn a_mass_thaw_takes_few_passes_over_the_list() {
