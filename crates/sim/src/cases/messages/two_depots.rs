@@ -119,13 +119,13 @@ fn a_stream_of_equal_messages_counts_once_though_some_waited_for_the_old_depot()
     scene.act(Action::cut(Node::Depot(0), None)).and_then(|()| scene.apply(all_at(Some((1, 0))))).unwrap();
     scene.run_for(5000).unwrap();
     for no in 0..100 {
-        scene.off_broker = (no >= 36).then_some(0);
+        scene.off_broker = (no >= 68).then_some(0);
         scene.send(Way::Untimed, 1, 0);
         scene.run_for(200).unwrap();
     }
     scene.off_broker = None;
-    scene.run_for(5000).and_then(|()| scene.finish()).unwrap();
-    assert_eq!(tally(&scene), (100, 64));
+    scene.run_for(30_000).and_then(|()| scene.finish()).unwrap();
+    assert_eq!(tally(&scene), (100, 32));
 }
 
 #[test]
@@ -142,7 +142,7 @@ fn known_issue_a_message_counts_at_both_depots_if_a_link_to_their_broker_stalls_
 #[test]
 fn a_twin_that_is_accepted_after_another_move_counts() {
     let mut scene = door_moves(false, Some(1), None);
-    scene.apply(all_at(Some((2, 0)))).and_then(|()| scene.run_for(30_000)).unwrap();
+    scene.apply(all_at(Some((0, 0)))).and_then(|()| scene.run_for(30_000)).unwrap();
     scene.apply(all_at(Some((1, 0)))).and_then(|()| scene.run_for(30_000)).unwrap();
     accept(&mut scene.world);
     scene.finish().unwrap();

@@ -70,7 +70,11 @@ fn a_frame_that_they_read_by_different_mappings_counts_once() {
 
 #[test]
 fn what_the_depot_took_before_a_retirement_counts_though_the_clone_heard_of_that_first() {
-    let mut scene = cut_off();
+    // The clone's image is from an earlier fleet than the log that it fetches.
+    let mut scene = Scene::new(0, all_at(Some((0, 0)))).unwrap();
+    scene.act(Action::Backup { depot: 0 }).and_then(|()| scene.apply(all_at(Some((0, 1))))).unwrap();
+    scene.run_for(10_000).and_then(|()| scene.act(Action::cut(SITE, None))).unwrap();
+    scene.run_for(5000).unwrap();
     post(&mut scene, SITE, Way::Keyed, (Way::Keyed.text(4, 0, 0), Some("a")));
     scene.run_for(10_000).and_then(|()| scene.apply(all_at(None))).unwrap();
     displace(&mut scene);
