@@ -21,7 +21,17 @@ pub(super) fn signs(state: &State) -> Vec<(Trouble, Sign)> {
             "it has heard of a change of its sensors that the roots lack. It logs on, and nothing new of it counts";
         (Trouble::Held(depot.name.clone()), Sign::Present { reason: reason.into(), patience: 0 })
     });
-    let awaited = state.awaited_hubs().map(|(hub, differs)| {
+    // Roots that doubt their disks take no token, so no hub can be given up.
+    let doubt = state.why_disks_are_doubted().map(|why| {
+        (
+            Trouble::Epoch,
+            Sign::Present {
+                reason: format!("no reading counts, and no excursion pages: {why}"),
+                patience: AWAITED_FOR,
+            },
+        )
+    });
+    let awaited = state.awaited_hubs().filter(|_| !state.doubts_its_disk()).map(|(hub, differs)| {
         let (reason, patience) = match differs {
             true => (
                 "it has more of the catalog's history than the roots, so no change can be made. Restore again with its file \
@@ -51,5 +61,13 @@ pub(super) fn signs(state: &State) -> Vec<(Trouble, Sign)> {
         );
         (Trouble::Epoch, Sign::Present { reason, patience: 0 })
     });
-    held.chain(awaited).chain(behind).chain(vault).chain(epoch).collect()
+    held.chain(awaited).chain(behind).chain(vault).chain(doubt.or(epoch)).collect()
+}
+
+#[test]
+fn roots_that_doubt_their_disks_page_with_what_ends_that_and_name_no_hub() {
+    let mut state = crate::vault::tests::founded();
+    state.apply(crate::Command::Vault(crate::vault::VaultStep::Doubt(9)));
+    let signs = signs(&state);
+    assert!(matches!(&signs[..], [(Trouble::Epoch, Sign::Present { reason, .. })] if reason.contains("--trust-disk")));
 }

@@ -21,7 +21,7 @@ mod names;
 mod object;
 mod shipper;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 pub use self::load::{Entries, Heir, Shelf, replay};
 pub use self::names::{FOLDERS, Name, Position};

@@ -42,7 +42,7 @@ struct Rig {
     waits: Vec<i64>,
 }
 
-fn founded() -> State {
+pub(crate) fn founded() -> State {
     founded_at(1)
 }
 

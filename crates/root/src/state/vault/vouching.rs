@@ -95,6 +95,20 @@ impl State {
         self.is_resuming() && self.is_from_a_doubted_disk()
     }
 
+    /// For an operator. It names no node, since no token is taken meanwhile.
+    pub fn why_disks_are_doubted(&self) -> Option<&'static str> {
+        self.doubts_its_disk().then(|| match self.awaits_the_vault() {
+            true => {
+                "the roots' data is an old copy, and they are waiting to load the vault. To do without what it holds, give them an \
+                 empty one"
+            }
+            false => {
+                "the roots' data may be an old copy, and they are waiting for the vault, or for over half the hubs, to show that it \
+                 is not. If you know that it is not, start them once with --trust-disk"
+            }
+        })
+    }
+
     /// If so, the roots' files of the history may be as old.
     pub(in crate::state) fn is_from_a_doubted_disk(&self) -> bool {
         matches!(self.vault.vouching.source, Source::Disk { .. })

@@ -73,14 +73,12 @@ impl Root {
     /// Fails while this token may have been revoked without the roots having heard.
     pub(super) async fn know_revocations(&self, token: TokenHash) -> Result<(), ApiError> {
         let roots = self.history.roots;
+        let restored = "the restored root may have missed a revocation, so it takes no token until it has heard over half the roots, or \
+                        of the hubs. If they are gone, restore again with --trust-backup";
         let why = move |state: &State| {
-            state.may_have_missed_revocation_of(&token, roots).then(|| match state.doubts_its_disk() {
-                true => super::api::why_disks_are_doubted(state),
-                false => {
-                    "the restored root may have missed a revocation, so it takes no token until it has heard over half the roots, or \
-                     of the hubs. If they are gone, restore again with --trust-backup"
-                }
-            })
+            state
+                .may_have_missed_revocation_of(&token, roots)
+                .then(|| state.why_disks_are_doubted().unwrap_or(restored))
         };
         self.glance(why).await.map_or(Ok(()), |why| Err(ApiError::unavailable(why)))
     }

@@ -25,23 +25,9 @@ impl Root {
     }
 }
 
-/// It names nothing, since no token has been taken.
-pub(in crate::daemon::root) fn why_disks_are_doubted(state: &tiertrack_root::State) -> &'static str {
-    match state.awaits_the_vault() {
-        true => {
-            "the roots' data is an old copy, and they are waiting to load the vault. To do without what it holds, give them an \
-             empty one"
-        }
-        false => {
-            "the roots' data may be an old copy, and they are waiting for the vault, or for over half the hubs, to show that it is \
-             not. If you know that it is not, start them once with --trust-disk"
-        }
-    }
-}
-
 fn why_no_answer(state: &tiertrack_root::State) -> String {
-    if state.doubts_its_disk() {
-        return why_disks_are_doubted(state).to_owned();
+    if let Some(why) = state.why_disks_are_doubted() {
+        return why.to_owned();
     }
     if state.awaits_a_first_hub() {
         return "the network has just been founded, and no hub has linked yet to show that it is new".to_owned();

@@ -38,7 +38,6 @@ use utoipa_axum::routes;
 
 pub use self::auth::{Admin, Responder, ScopedViewer, Viewer};
 pub(crate) use self::migration::CATCHING_UP;
-pub(super) use self::migration::why_disks_are_doubted;
 use super::Root;
 use super::memory::Lease;
 use crate::http::ApiError;
