@@ -8,12 +8,13 @@ use serde::{Deserialize, Serialize};
 use super::client::Api;
 use super::gateway::{Gateway, Part};
 use super::workload::Workload;
+use tiertrack_check::archive::Holdings;
 use tiertrack_check::corrections::Step;
 use tiertrack_check::fleet::Fleet;
 use tiertrack_check::losses::Damage;
 use tiertrack_check::record::Timeline;
 use tiertrack_check::sent::{Batch, Line, Loss, Reading, Sent};
-use tiertrack_check::violation::Violations;
+use tiertrack_check::violation::{Kind, Violations};
 use tiertrack_check::{LOG_TIME_SLACK, Ms};
 
 /// How much is sent again to a depot whose disk was emptied, unless that is everything.
@@ -123,12 +124,33 @@ impl Feed {
     }
 }
 
-/// Without a log that it needs, the checker's own truth is cut short, and its verdict would mean nothing.
-pub fn demand_logs(feeds: &BTreeMap<usize, Feed>, fleet: &Fleet) -> Result<()> {
-    let lacking = feeds.iter().filter(|&(&depot, feed)| feed.lacks_log(fleet, depot));
-    let names = Vec::from_iter(lacking.map(|(&depot, _)| fleet.depots[depot].name.as_str()));
-    ensure!(names.is_empty(), "the record cannot be judged, since it lacks the logs of {}", names.join(", "));
+/// Without a log that it needs, the checker's own truth is cut short, and its verdict would mean nothing. A depot that gave none fails the
+/// run, and what the archive has of it is held to its receipts instead, so that the rest can be judged.
+pub fn demand_logs(
+    feeds: &mut BTreeMap<usize, Feed>,
+    fleet: &Fleet,
+    archived: impl Fn(usize) -> Option<Holdings>,
+    closed_at: Ms,
+    found: &mut Violations,
+) -> Result<()> {
+    for (&depot, feed) in feeds.iter_mut().filter(|(depot, feed)| feed.lacks_log(fleet, **depot)) {
+        let name = &fleet.depots[depot].name;
+        feed.log = archived(depot).and_then(|holdings| as_log(fleet, &holdings));
+        ensure!(feed.log.is_some(), "the record cannot be judged, since it lacks the log of {name}");
+        found.add(Kind::Progress, closed_at, || format!("{name} did not give its log, so the archive's stands in"));
+    }
     Ok(())
+}
+
+fn as_log(fleet: &Fleet, Holdings { sensors, log_times }: &Holdings) -> Option<Vec<Line>> {
+    let points = sensors.iter().flat_map(|(name, points)| points.iter().map(move |&point| (name, point)));
+    let line = |(name, (time, value)): (&String, (Ms, i64))| {
+        let logged_at = *log_times.get(name)?.get(&time)?;
+        Some(Line { logged_at, name: fleet.sensor(name)?, time, value: value as f64 / 1000.0 })
+    };
+    let mut log: Vec<_> = points.map(line).collect::<Option<_>>()?;
+    log.sort_by_key(|line| (line.logged_at, line.time));
+    Some(log)
 }
 
 /// Stands in for the record of a depot whose machine was lost. The seed gives its readings, and each second's are taken
@@ -157,18 +179,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_record_that_lacks_the_log_of_a_wiped_depot_is_refused() {
+    fn a_record_that_lacks_the_log_of_a_wiped_depot_is_refused_unless_the_archive_stands_in() {
         let dir = tempfile::tempdir().unwrap();
         Shape::new(1, 1).write(dir.path()).unwrap();
         let fleet = Fleet::load(dir.path()).unwrap();
         let mut feeds = BTreeMap::from([0, 1].map(|depot| (depot, Feed::default())));
-        demand_logs(&feeds, &fleet).unwrap();
+        let mut found = Violations::default();
+        demand_logs(&mut feeds, &fleet, |_| None, 0, &mut found).unwrap();
 
         feeds.get_mut(&1).unwrap().disk_lost(5000);
-        let refusal = demand_logs(&feeds, &fleet).unwrap_err().to_string();
-        assert!(refusal.ends_with(&format!("lacks the logs of {}", fleet.depots[1].name)), "{refusal}");
+        let refusal = demand_logs(&mut feeds, &fleet, |_| None, 0, &mut found).unwrap_err().to_string();
+        assert!(refusal.ends_with(&format!("lacks the log of {}", fleet.depots[1].name)), "{refusal}");
 
-        feeds.get_mut(&1).unwrap().log = Some(Vec::new());
-        demand_logs(&feeds, &fleet).unwrap();
+        let name = fleet.sensors[fleet.depots[1].sensors[0]].name().to_owned();
+        let sensors = vec![(name.clone(), vec![(1000, 4250), (2000, 500)])];
+        let log_times = [(name, [(1000, 9000), (2000, 2010)].into())].into();
+        let holdings = Holdings { sensors, log_times };
+        demand_logs(&mut feeds, &fleet, |_| Some(holdings.clone()), 0, &mut found).unwrap();
+        let log = feeds[&1].log.iter().flatten().map(|line| (line.logged_at, line.time, line.value));
+        assert_eq!(Vec::from_iter(log), [(2010, 2000, 0.5), (9000, 1000, 4.25)]);
+        assert!(found.to_string().contains("did not give its log"), "{found}");
     }
 }

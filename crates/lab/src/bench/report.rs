@@ -151,7 +151,7 @@ pub fn conclude(
         plan,
         start,
         roots,
-        feeds,
+        mut feeds,
         watched,
         stream_rate,
         edits,
@@ -168,7 +168,6 @@ pub fn conclude(
         anyhow::ensure!(allow_lost, "no record of what {node} was sent was given");
         outages.push(Outage { node, fault: Fault::Drop, from: start, to: Ms::MAX / 2 });
     }
-    feed::demand_logs(&feeds, &fleet)?;
     let workload = Workload::new(fleet_dir, fleet.clone(), plan, start)?;
     outages.extend(watched.epochs.iter().flat_map(|epoch| epoch.outages(&roots)));
     let faults = Faults::new(&fleet, &roots, start, outages)?;
@@ -176,6 +175,7 @@ pub fn conclude(
     let archive = watched.archive.as_ref().map(open).transpose().context("reading the archive")?;
     // One that cannot be read lacks everything, and verifying it has said why.
     let holdings = |depot: usize| Some(archive.as_ref()?.holdings(&fleet.depots[depot].name).unwrap_or_default());
+    feed::demand_logs(&mut feeds, &fleet, holdings, watched.end, &mut violations)?;
     let sent = |depot| match feeds.get(&depot) {
         Some(feed) => Sent { archived: holdings(depot), ..feed.replay(&workload, depot) },
         None => feed::infer(&workload, depot, &watched.depots[depot]),
