@@ -93,6 +93,8 @@ impl World {
             let file = control.file();
             control.next_file = Some(file.clone());
             control.restore(*now, snapshot, restore_id)?;
+            // A root writes its file only once a leader has read the vault.
+            control.next_file = control.vault.is_some().then(|| file.clone());
             // Roots that are to be founded anew read the vault first.
             let heir =
                 restore_id.map_or_else(|| Heir::of(&State::default()), |_| Heir::of(&control.state)).with_file(file);

@@ -269,6 +269,7 @@ impl ControlRoom {
         let parts = heir.inherit(Ok(&names), &mut vault.objects, EPOCH + at, vault.rng.u64(1..));
         let parts = parts.map_err(|why| anyhow!("a vault is unusable: {why}"))?;
         let has_state = !parts.is_empty();
+        self.next_file = None;
         vault.loads += u64::from(has_state);
         parts.into_iter().flatten().for_each(|part| drop(self.state.apply(part)));
         (self.snapshot, self.journal, self.reader) = (self.state.snapshot(), Vec::new(), Reader::default());
