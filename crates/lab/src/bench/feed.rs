@@ -139,6 +139,12 @@ pub fn demand_logs(
         ensure!(feed.log.is_some(), "the record cannot be judged, since it lacks the log of {name}");
         found.add(Kind::Progress, closed_at, || format!("{name} did not give its log, so the archive's stands in"));
     }
+    // A log is read as the load ends. What hubs held of a lost disk may be logged again after that, if its depot is far behind.
+    for (&depot, log) in feeds.iter_mut().filter_map(|(depot, feed)| Some((depot, feed.log.as_mut()?))) {
+        let read_to = log.last().map(|line| line.logged_at);
+        let later = archived(depot).and_then(|holdings| as_log(fleet, &holdings));
+        log.extend(later.into_iter().flatten().filter(|line| Some(line.logged_at) > read_to));
+    }
     Ok(())
 }
 
@@ -199,5 +205,9 @@ mod tests {
         let log = feeds[&1].log.iter().flatten().map(|line| (line.logged_at, line.time, line.value));
         assert_eq!(Vec::from_iter(log), [(2010, 2000, 0.5), (9000, 1000, 4.25)]);
         assert!(found.to_string().contains("did not give its log"), "{found}");
+
+        feeds.get_mut(&1).unwrap().log.as_mut().unwrap().pop();
+        demand_logs(&mut feeds, &fleet, |_| Some(holdings.clone()), 0, &mut found).unwrap();
+        assert_eq!(feeds[&1].log.as_ref().unwrap().len(), 2, "what was logged after the log was read is left out");
     }
 }

@@ -56,6 +56,7 @@ const CLOCK_ERRORS: [Ms; 9] = [-86_400_000, -3_600_000, -90_000, -5000, -1500, 1
 /// The same for one that must raise the alarm.
 const LASTING_CLOCK_ERRORS: [Ms; 4] = [-3_600_000, -8000, 8000, 90_000];
 const YEAR: Ms = 365 * 86_400_000;
+const ROOT_SAYS_READY_WITHIN: Ms = 2000;
 const ROOT_REBUILDS_WITHIN: Duration = Duration::from_secs(30);
 /// The root that is given the backup. The others join it.
 const FIRST_ROOT: Target = Target::Root(0);
@@ -289,8 +290,8 @@ impl Injector<'_> {
     }
 
     /// The plan leaves a root time to rebuild before the next loses its disk. A busy machine can use that up, and two lost disks are more
-    /// than the promises allow for. The wait is bounded, since roots whose clocks disagree are not ready either.
-    async fn await_other_roots(&self, node: usize) {
+    /// than the promises allow for. So the run goes on once the others are ready, but any long wait for that fails it.
+    async fn await_other_roots(&self, node: usize, is_excused: bool, found: &mut Violations) {
         let nodes = &self.network.nodes;
         let all_ready = async {
             for other in nodes.of(Role::Root).filter(|it| it.name != nodes.nodes[node].name) {
@@ -299,7 +300,16 @@ impl Injector<'_> {
                 }
             }
         };
+        let began = now();
         let _ = tokio::time::timeout(ROOT_REBUILDS_WITHIN, all_ready).await;
+        let (waited, name) = (now() - began, &nodes.nodes[node].name);
+        if waited > ROOT_SAYS_READY_WITHIN {
+            let what = format!("another root was not ready for {waited} ms when {name} was to lose its disk");
+            eprintln!("{what}");
+            if !is_excused {
+                found.add(Kind::Progress, began, || what);
+            }
+        }
     }
 
     async fn begin(&self, schedule: &[Planned], id: usize, node: usize, books: &mut Books) -> Result<Active> {
@@ -308,7 +318,10 @@ impl Injector<'_> {
         let (nodes, mut dice, mut detail) = (&self.network.nodes, self.plan.dice(Dice::Steps, id), String::new());
         let (Node { name, data, .. }, resends) = (&nodes.nodes[node], self.plan.variant == Some(Variant::Resend));
         if nodes.nodes[node].role == Role::Root && matches!(fault, Fault::Wipe | Fault::OldCopy | Fault::Damage) {
-            self.await_other_roots(node).await;
+            // Roots whose clocks disagree may rightly be unready.
+            let is_of_clock = |it: &Planned| matches!(it.target, Target::Root(_)) && it.fault.is_clock();
+            let is_excused = schedule.iter().any(|it| is_of_clock(it) && it.during.contains(&during.start));
+            self.await_other_roots(node, is_excused, &mut books.found).await;
         }
         match fault {
             Fault::Clock | Fault::WrongYear => {
