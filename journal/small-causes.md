@@ -99,3 +99,9 @@ It now allows the lead of any start that was within 7 days of its log, and count
 | 5003793 | The judge. A note holds a former profile until a full disk can log it, so one log had a record more | Values are still compared then, and marks are not |
 
 More room in reserve for what a depot has heard was planned for the last two. The real log already has it, and a disk that has lost even that is better off ending the rule.
+That was then tried. With the full disk's case taken out of `Session::report`, `a_rule_that_ends_while_the_disk_is_full_stays_ended_through_a_restart_with_no_link` fails: a restart forgets that the rule was deleted. So the case stays.
+Random seeds still give no disk a reserve, so only cases try the usual path.
+
+Seed 7300039, whose roots took no changes, was the simulator's fault. It restored a backup that forked from the root's own `history`, and restored again before any leader had run.
+It took the second file from the forked state, so the roots rightly waited for the hubs' longer one. A real root rewrites its file only once a leader has read the vault, and now so does a simulated one.
+Seed 7300246 is [a known issue](../docs/known-issues/stuck-or-late/a-lone-hub-that-restarts-twice-in-a-burst-can-pass-the-limit.md) of the budget.

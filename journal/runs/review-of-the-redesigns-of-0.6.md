@@ -56,7 +56,7 @@ Each deleted file was matched to its old test, and that to its successor.
 | `sim/src/histories.rs` | `judge_gathering` rightly went. But this judge does not demand that a hub which has more is named. Only scripted cases do | Demand it at rest. Done |
 | `a_depot_and_a_hub_that_have_been_revoked_are_not_awaited` | It is gone, though roots that load a vault still wait for over half the hubs | The same story with a vault |
 | Seeds 825956 and 831105 | They left the cases, and are not in `pinned.rs` | Pin them. Done |
-| `sim/src/progress.rs` | A depot that was told of a retirement gets a clone's turn more to take readings. That is a widened excuse, and is not counted | Give its reason, or count it |
+| `sim/src/progress.rs` | A depot that was told of a retirement gets a clone's turn more to take readings. That is a widened excuse, and is not counted | Give its reason, or count it. Since done: it is `NoIntakeInCopysTurn` |
 | `a_loss_of_pending_readings_is_dated_before_they_were_logged` | It takes the time of logging from the depot's own `pending.since()` | Take it from the test's clock |
 | Premises that were dropped | `a_busy_device_that_the_depot_lacks…` no longer starts with a reading that is dated ahead. `…the_other_depot_passes_its_own_on_first` no longer has the new depot hear first. The cases in `closures.rs` of an awaited hub assert no wait | Restore each, or rename the test. Those of `closures.rs` have a vault too now, and assert the wait |
 | `page_with_chromium/finding.rs` | "in the 6 min from" became "in the 6" | Name both forms |
