@@ -36,3 +36,4 @@ Two harsh runs of seed 7101 at 3 hubs, on a busy machine, were never judged, sin
 | `--seconds 240` | "no root takes a change of the queries" | The lab had rebooted all three roots, two with wrong clocks, so they rightly waited |
 
 [Both waits are gone](../the-lab-tells-of-no-restore.md). Next, run 40 hubs with `--keep`. `--timeline d0168` then tells the two ways apart.
+[That run](../runs/the-harsh-run-of-0.6.md#the-88-readings-of-d0168) showed a third.
