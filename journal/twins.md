@@ -26,6 +26,8 @@ The other comes twice from a broker that has no subscription ids. In [runs with 
 | Two equal readings within half a second are one, whether or not they waited | Depots that come back together take their queues together. Only two that did not wait are now taken for one |
 | The first within half a second is the twin | From reading: parcels go newest first, so a steady stream would leave its earliest none. It is now the nearest |
 
+A queued message's pairing leaves a fresh one its twin. Only the real runs showed the need: `a_stream_of_equal_messages_counts_once_though_some_waited_for_the_old_depot` passes without that.
+
 **Cost.** Nothing for a reading with a time. A stamp of a delivery has one more bit, which the coder nearly always predicts. A parcel has two more bytes for each such reading. The depot wakes four times a second, where it woke twice.
 
 A broker that sends copies, refuses `#` and lacks MQTT 5 makes a twin of every message on such a topic. That is a standing alarm in place of a standing double count.
