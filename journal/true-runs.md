@@ -82,6 +82,7 @@ Eight plans and seeds were left. We looked for one state that they shared, and f
 | 1728 | A preview takes it that a run may precede it. So a sensor's very first reading "cut" that run, and a later session told of the cut again, when the true run had that start | A first reading shows that there is no run to find |
 | 6100820 | An old image's part of a run was joined to the part that a relabel had cut, and the cut stayed. Its warm readings were then in no excursion | The cut moves to the end of what is joined |
 | 6100724 | It was the first bug, which restatements removed. Under 4 timings of 300 the judge then missed that a run was resumed, since restored roots were covered past the retirement in one step | The judge goes by every report |
+| 6100724, later | Once it did, 2 timings of 24 showed a true fault. One step had a relabel and an old image's later run. A depot leaves a relabel's cut to the roots, who make it at the report's end, so the first run stayed open and took in the second | The depot tells of the cut if a later run follows it |
 | 6100269 | It had passed only for being given a vault. A rule ended while a depot had no sensor, so no cursor said that it was past that end. The rule then followed the depot's first sensor for one step | An event is dropped if the log had heard of the end before its step began |
 | 930403 | The judge placed a rule's end a minute late. A hub had joined the reports of a disk and of its damaged self, which logs no reset | The judge follows both |
 

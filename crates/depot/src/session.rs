@@ -3,7 +3,7 @@
 //! A backlog is folded, not replayed: twenty minutes of readings cost one report of open values and one entry per ended
 //! window. A much longer one goes up in steps, each waiting for the hub, so that nobody's memory grows with the outage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -322,6 +322,9 @@ impl Session {
         };
         // The root cuts a run at its sensor's retirement, so of anything later it needs only the extremes. A period can even confirm one
         // then, with no new reading.
+        // But an old image's later run under that number must not pass for the rest of it.
+        let starts = own.iter().filter_map(|it| Some(((it.rule, it.sensor), it.stage.run()?.0)));
+        let last_starts = BTreeMap::from_iter(BTreeSet::from_iter(starts));
         let up_to_retirement = |event: ExcursionEvent| {
             let fleet = facts.fleet_at(event.at).map_or(layout.fleet, |it| it.min(layout.fleet));
             let owner = self.evaluator.owner_of(layout, &event);
@@ -329,6 +332,7 @@ impl Session {
                 && (matches!(event.stage, Stage::Cut(_)) || !self.evaluator.is_of_a_reading(log, &event));
             match event.stage {
                 _ if !is_over => Some(event),
+                Stage::Cut(end) if last_starts.get(&(event.rule, event.sensor)) > Some(&end) => Some(event),
                 Stage::Cut(_) | Stage::Continuing
                     if event.extremes.is_some() && !layout.is_over(owner, old.fleet, old.time) =>
                 {
