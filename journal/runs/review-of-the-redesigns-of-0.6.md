@@ -44,22 +44,22 @@ Each deleted file was matched to its old test, and that to its successor.
 
 ### Weaker, and to be mended
 
-| Where | What has happened | To mend it |
-|---|---|---|
-| `sim/src/excursions/disorder.rs`, `may_be_in_parts` | One reading out of reach, or one of an old image under a retired number, relaxes the whole stay. A true run may then be listed any number of times, by excursions that overlap. The old judge allowed one uncut, and no overlap, always. `was_resumed` is in no guide, and is no `Gap`, so nothing counts it | Relax only the runs that touch the gap or the cut. Demand no overlap again. Count the excuse |
-| `system/releases/under_load.rs` | It waits for "or migration: ", which 39d21531 took out of the message. The test is ignored, and fails with 0.2.0 or 0.3.0 | "the migration: " |
-| The two refused limits' tests | They demand the double count | Make them expected failures again |
-| `intake/src/earlier` | `a_key_of_release_0_4_gives_its_times` and `the_file_of_release_0_4_0_is_read` are gone, and the code that reads those files has no unit test. The new system test has only 0.5.0's | Send the 0.4.0 sample's key again after its upgrade, and restore the second |
-| The lab | Every restore has a whole vault, so no epoch is judged under the harsh faults on real processes | A run with no vault. [Done](../epochs.md#in-the-lab) |
-| `check/src/sources.rs` | `is_behind` goes by `logged_at`, and excuses a lively sensor that is shown as silent even if the log is ahead. Only the opposite demand asks for true dates | Bound the age by when the reading was sent |
-| `outside_check/judge/excursions.py` | Two uncut excursions may cover one run if their starts differ. The last list is held exactly, but not for a moved sensor | Keep the old rule for those |
-| `sim/src/histories.rs` | `judge_gathering` rightly went. But this judge does not demand that a hub which has more is named. Only scripted cases do | Demand it at rest. Done |
-| `a_depot_and_a_hub_that_have_been_revoked_are_not_awaited` | It is gone, though roots that load a vault still wait for over half the hubs | The same story with a vault |
-| Seeds 825956 and 831105 | They left the cases, and are not in `pinned.rs` | Pin them. Done |
-| `sim/src/progress.rs` | A depot that was told of a retirement gets a clone's turn more to take readings. That is a widened excuse, and is not counted | Give its reason, or count it. Since done: it is `NoIntakeInCopysTurn` |
-| `a_loss_of_pending_readings_is_dated_before_they_were_logged` | It takes the time of logging from the depot's own `pending.since()` | Take it from the test's clock |
-| Premises that were dropped | `a_busy_device_that_the_depot_lacks…` no longer starts with a reading that is dated ahead. `…the_other_depot_passes_its_own_on_first` no longer has the new depot hear first. The cases in `closures.rs` of an awaited hub assert no wait | Restore each, or rename the test. Those of `closures.rs` have a vault too now, and assert the wait |
-| `page_with_chromium/finding.rs` | "in the 6 min from" became "in the 6" | Name both forms |
+| Where | What has happened | To mend it | When it was read again |
+|---|---|---|---|
+| `sim/src/excursions/disorder.rs`, `may_be_in_parts` | One reading out of reach, or one of an old image under a retired number, relaxes the whole stay. A true run may then be listed any number of times, by excursions that overlap. The old judge allowed one uncut, and no overlap, always. `was_resumed` is in no guide, and is no `Gap`, so nothing counts it | Relax only the runs that touch the gap or the cut. Demand no overlap again. Count the excuse | Mended. Overlaps fail, and both excuses are counted |
+| `system/releases/under_load.rs` | It waits for "or migration: ", which 39d21531 took out of the message. The test is ignored, and fails with 0.2.0 or 0.3.0 | "the migration: " | Mended |
+| The two refused limits' tests | They demand the double count | Make them expected failures again | Mended. Both now demand one count |
+| `intake/src/earlier` | `a_key_of_release_0_4_gives_its_times` and `the_file_of_release_0_4_0_is_read` are gone, and the code that reads those files has no unit test. The new system test has only 0.5.0's | Send the 0.4.0 sample's key again after its upgrade, and restore the second | Mended, in `messages/earlier.rs` and a system test |
+| The lab | Every restore has a whole vault, so no epoch is judged under the harsh faults on real processes | A run with no vault. [Done](../epochs.md#in-the-lab) | Mended, behind `--no-vault` |
+| `check/src/sources.rs` | `is_behind` goes by `logged_at`, and excuses a lively sensor that is shown as silent even if the log is ahead. Only the opposite demand asks for true dates | Bound the age by when the reading was sent | Mended, with a test |
+| `outside_check/judge/excursions.py` | Two uncut excursions may cover one run if their starts differ. The last list is held exactly, but not for a moved sensor | Keep the old rule for those | Mended. The last list is exact for every sensor |
+| `sim/src/histories.rs` | `judge_gathering` rightly went. But this judge does not demand that a hub which has more is named. Only scripted cases do | Demand it at rest. Done | Mended |
+| `a_depot_and_a_hub_that_have_been_revoked_are_not_awaited` | It is gone, though roots that load a vault still wait for over half the hubs | The same story with a vault | Mended, in `vault/vouching.rs` |
+| Seeds 825956 and 831105 | They left the cases, and are not in `pinned.rs` | Pin them. Done | Mended |
+| `sim/src/progress.rs` | A depot that was told of a retirement gets a clone's turn more to take readings. That is a widened excuse, and is not counted | Give its reason, or count it. Since done: it is `NoIntakeInCopysTurn` | Counted, and as wide as it was |
+| `a_loss_of_pending_readings_is_dated_before_they_were_logged` | It takes the time of logging from the depot's own `pending.since()` | Take it from the test's clock | Mended |
+| Premises that were dropped | `a_busy_device_that_the_depot_lacks…` no longer starts with a reading that is dated ahead. `…the_other_depot_passes_its_own_on_first` no longer has the new depot hear first. The cases in `closures.rs` of an awaited hub assert no wait | Restore each, or rename the test. Those of `closures.rs` have a vault too now, and assert the wait | Mended, all three |
+| `page_with_chromium/finding.rs` | "in the 6 min from" became "in the 6" | Name both forms | Mended |
 
 ### As strict, or stricter
 
@@ -78,3 +78,54 @@ Each deleted file was matched to its old test, and that to its successor.
 - The bodies of the unit tests that moved to `intake` and to `root/src/alarms`, and those of `root/src/state/excursions/any_order_tests.rs`. They were matched by name. About a dozen of `strangers`, `changes`, `keys` and `parse` have no namesake, and we took the simulator's messages for their successors.
 - The plans that moved to `fixed`, but for two, and whether any passes under 24 timings. Recorded conversations, transcripts and planted patches.
 - The redraw and the runner, which have [their own reading](review-of-the-redraw.md).
+
+## The later fixes
+
+Another model that wrote none of it compared 970b9514 with 39cf38d1. **Nothing was built or run here either.** That a test fails without its fix is its author's word.
+
+### Later limits
+
+| Entry | Verdict | Why |
+|---|---|---|
+| A note whose depot is cut off and loses its disk | Agreed | No other disk differs |
+| Fast starts that pass for downtime | Agreed | Nothing measures the time that a depot was off. The simulator's excuse is wider than the entry, since it holds with a root in reach too |
+| A clone and its depot give equal values one millisecond | Agreed | One request that is posted to both leaves the same bytes. The fix's test had left this case out, and it had no entry |
+| A flipped bit | Agreed now | Nothing is saved before a comparison |
+| A vault that lacks its last seconds | **In part** | It takes a store that loses what it has confirmed. But a hub could keep more, at a packet for each report, and its file is not synced. Its test shows only the harmless run |
+| A first founding | **Refused** | A second hub has the fact. It is [a known issue](../../docs/known-issues/wrong/a-founding-believes-the-first-hub-to-link.md) |
+| A shared broker that is slow | **Refused** | Pings could show a stall, the depot knows when it has given up on a queue's end, and a twin would be safe. It is [a known issue](../../docs/known-issues/lost-or-doubled/a-message-without-a-time-counts-twice-if-a-shared-broker-is-slow-through-a-move.md) |
+
+### Bugs that the reading found
+
+| Bug | Now |
+|---|---|
+| A hub forgot the roots' version when its machine rebooted, and still vouched. Tests had only restarted its process | Fixed, with a test |
+| Disks and a vault that are put back together agree, so no hub is asked | [Open](../../docs/known-issues/wrong/an-image-of-the-roots-with-their-vault-begins-no-epoch.md), with no test |
+| An owed recheck is lost with its disk. The guide and the judge had excused that | [Open](../../docs/known-issues/wrong/a-recheck-that-is-owed-can-be-lost.md) |
+| Only the newest owed gap was sought. One passed reading that was dated ahead held up the others | Both changed, with no new test |
+| Discarding twins, as the guide advises, lost new messages. Only the journal and a remark had that | [Open](../../docs/known-issues/lost-or-doubled/discarding-twins-can-discard-a-new-message.md), with no test |
+| A depot's word on its unsigned copies has no cap | [Open](../../docs/known-issues/theft/a-key-that-is-stolen-during-an-upgrade-waives-its-depots-signatures.md), with no test |
+
+We found no bug in the notes' way into the log, or to the roots.
+
+### Later tests and judges
+
+| Change | Verdict |
+|---|---|
+| The lab waits for the other roots before it destroys a disk | Two lost disks are beyond the promises, so the test was wrong. But the wait first hid a slow rebuild. It now fails the run, and is as strict |
+| The lab takes from the archive what a depot logged after its log was read | Agreed. That is still held to the receipts, and a missing log fails the run |
+| The simulator holds back lost roots' write while a vault is being loaded | **Weaker.** It removes the fault of seed 7400173, which is untraced, so its open plan now passes for no fix. Have the judge follow that command instead |
+| Plans 5000551 and 5013415, fixed in passing | Agreed. Each has a cause, and was played without its fix |
+| Plans 3008854 and 3000997 | Agreed, narrowly. The first fails with a planted bug, and its own cause is only likely. The second had been overwritten, and is back |
+| Plans 1830, 827635, 3009460, 6100724 and 930403, put down to the simulator | Agreed. Each change is as narrow as its reason |
+| Leads, in `upgrade.rs` | As strict. No one test goes from an old folder to the roots, but three cover the parts |
+| `old_labels.rs` | Agreed. The new test reads the depot's log, and one of the archive's has the other half |
+| Five cases that were given a vault, and a repeated note that pages again in an epoch | An epoch's terms allow those |
+| The judges of alarms, notes and messages | Stricter |
+| The judge of pages | Its new excuse first needed no step of time. It now does, and is counted |
+| The checkers' epochs, and `behind` in the outside check | Agreed. `behind` is only allowed there, and not demanded |
+| `trial.rs` plays on only plans with rows | Agreed. It could pass with no plan, and now demands one |
+
+Seeds 250 and 559 of the simulator's messages fail, outside the range that is run. [Their entry](messages-through-moves-and-crashes.md#the-simulators-messages) blames the oracle, and we did not check that.
+
+We did not read the replays of 0.5.0, the evaluator's changes, crowded percentiles, the archive's readers, or the lab's tools for many machines.
