@@ -108,6 +108,9 @@ Another model that wrote none of it compared 970b9514 with 39cf38d1. **Nothing w
 
 We found no bug in the notes' way into the log, or to the roots.
 
+One run of the outside check said that a depot's note was lost. Its record and disks show that it was not: every root and hub has it in `history`. A cut-off depot had listed a run of 8 s, and its sensor had moved.
+The parts that counted at the two depots last 3.6 s and 3.3 s, under a `for` of 5 s, so the roots rightly list no excursion. `_judge_notes` looks only on excursions. It should look in the audit log too, and until it does such a run fails.
+
 ### Later tests and judges
 
 | Change | Verdict |
@@ -117,7 +120,7 @@ We found no bug in the notes' way into the log, or to the roots.
 | The simulator holds back lost roots' write while a vault is being loaded | **Weaker.** It removes the fault of seed 7400173, which is untraced, so its open plan now passes for no fix. Have the judge follow that command instead |
 | Plans 5000551 and 5013415, fixed in passing | Agreed. Each has a cause, and was played without its fix |
 | Plans 3008854 and 3000997 | Agreed, narrowly. The first fails with a planted bug, and its own cause is only likely. The second had been overwritten, and is back |
-| Plans 1830, 827635, 3009460, 6100724 and 930403, put down to the simulator | Agreed. Each change is as narrow as its reason |
+| Plans 1830, 827635, 3009460, 6100724 and 930403, put down to the simulator | Agreed. Each change is as narrow as its reason. 6100724 then showed a true fault too, which was fixed |
 | Leads, in `upgrade.rs` | As strict. No one test goes from an old folder to the roots, but three cover the parts |
 | `old_labels.rs` | Agreed. The new test reads the depot's log, and one of the archive's has the other half |
 | Five cases that were given a vault, and a repeated note that pages again in an epoch | An epoch's terms allow those |
