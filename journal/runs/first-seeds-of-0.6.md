@@ -55,6 +55,8 @@ No suspect had to be turned off. Each late seed was shrunk, and the small plans 
 
 The first is the cost of "a gap is never an answer", and it delays every other freezer's page at that depot too. The second was not possible in 0.5.0, since a restore forgot the minute.
 
+After the later fixes to notes, alarms, epochs and the vault, **none of the 2,000 was more than late,** and 38 were late. Neither cause had been mended, so the redraw refused that too, and it was listed all the same.
+
 ## The whole suite
 
 A first full run, at a load of 100 to 230, had 8 failures among 1,797 tests outside the simulator. Seven were of upgrades, and at least four of those came from one new field with no default. The eighth assumed that a restore loses the roots' log.
