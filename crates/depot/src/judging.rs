@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 
-use tiertrack_protocol::rejections::Reason;
+use tiertrack_protocol::rejections::{Reason, TOO_WIDE};
 use tiertrack_protocol::{END_OF_TIME, Now, YEAR_2000};
 use tiertrack_query::{Doubt, Found, Gap, Log, MAX_VALUE, Millis, Reading, Record, SensorNo, Stamp, Time, gap_in};
 
@@ -293,8 +293,7 @@ impl<'a, L: Log> Judge<'a, L> {
             Position::Unknown(_) => return Err(IntakeError::TooManyPending),
         };
         if !fits {
-            let why = "the batch spans too many windows or excursions; send the rest of it again";
-            return Ok(rejected(Reason::BatchTooWide, why));
+            return Ok(rejected(Reason::BatchTooWide, TOO_WIDE));
         }
         self.added.insert(name, added);
         match position {

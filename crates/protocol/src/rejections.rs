@@ -14,6 +14,8 @@ pub const MOST_SAMPLES: usize = 3;
 pub const MOST_NAMES: usize = 40;
 /// In bytes. With the two limits above, an answer is under 25 kB, and is usually under 2 kB.
 pub const LONGEST_TEXT: usize = 200;
+/// What a receipt says for [`Reason::BatchTooWide`].
+pub const TOO_WIDE: &str = "the batch spans too many windows or excursions; send the rest of it again";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

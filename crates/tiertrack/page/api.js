@@ -49,7 +49,7 @@ export async function request(path, { method = "GET", body, headers, signal = Ab
   // The browser would refuse to send it, in the same words as if the root were down.
   if (/[^ -~]/.test(token.get())) throw new Refusal(401, "that token has a character that no token has; copy it again");
   headers = { ...headers, authorization: `Bearer ${token.get()}`, "content-type": "application/json" };
-  const options = { method, headers, signal, body: body && JSON.stringify(body) };
+  const options = { method, headers, signal, body: body instanceof ArrayBuffer ? body : body && JSON.stringify(body) };
   const response = await fetch(`api/v1/${path}`, options).catch(unanswered);
   if (response.ok) return response;
   const stated = await response.json().catch(() => ({}));

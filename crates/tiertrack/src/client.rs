@@ -2,10 +2,12 @@
 
 use std::error::Error as _;
 use std::io::{self, Read};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use flate2::Compression;
+use flate2::bufread::GzEncoder;
 use reqwest::blocking::{RequestBuilder, Response};
-use reqwest::header::IF_MATCH;
+use reqwest::header::{CONTENT_ENCODING, IF_MATCH};
 use reqwest::{Method, Url};
 use rustls::{ClientConfig, RootCertStore};
 use serde_json::Value;
@@ -14,6 +16,8 @@ use crate::http::{DEPOT_HEADER, depots_part};
 use crate::pki::provider;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// A depot answers 503 while it fetches the log that it needs to judge a reading by.
+const PATIENCE: Duration = Duration::from_secs(600);
 
 /// Where every HTTP client starts: no proxy, our cryptography, and the public authorities.
 pub fn builder() -> reqwest::ClientBuilder {
@@ -108,6 +112,13 @@ impl Client {
         self.call(self.request(Method::POST, path).json(body))
     }
 
+    /// `json` is a text. Only a depot unzips a body.
+    pub(crate) fn post_zipped(&self, path: &str, json: &[u8]) -> Result<Value, Error> {
+        let mut zipped = Vec::new();
+        GzEncoder::new(json, Compression::fast()).read_to_end(&mut zipped).expect("it is in memory");
+        self.call(self.request(Method::POST, path).header(CONTENT_ENCODING, "gzip").body(zipped))
+    }
+
     pub fn put(&self, path: &str, body: &Value) -> Result<Value, Error> {
         self.put_if(path, body, None)
     }
@@ -168,6 +179,22 @@ impl Client {
 
     fn unreachable(&self, error: reqwest::Error) -> Error {
         Error::Unreachable(self.url.clone(), error.without_url())
+    }
+}
+
+/// Calls again while the node says that it is busy.
+pub(crate) fn patiently<T>(mut call: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    let (began, mut is_told) = (Instant::now(), false);
+    loop {
+        match call() {
+            Err(Error::Refused { status: 429 | 503, message }) if began.elapsed() < PATIENCE => {
+                if !std::mem::replace(&mut is_told, true) {
+                    eprintln!("Waiting: {message}");
+                }
+                std::thread::sleep(Duration::from_secs(1));
+            }
+            outcome => return outcome,
+        }
     }
 }
 

@@ -16,6 +16,7 @@ pub mod enrolment;
 pub mod files;
 pub mod heap;
 pub mod http;
+mod json_batch;
 pub mod link;
 pub mod node;
 pub mod pki;

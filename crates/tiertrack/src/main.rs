@@ -31,6 +31,8 @@ enum Command {
     Deploy(tiertrack::cli::launch::deploy::Args),
     #[command(flatten)]
     Operator(tiertrack::cli::operator::Command),
+    /// Send the readings in a logger's or another system's file to their depots.
+    Import(Box<tiertrack::cli::import::Args>),
     /// Make this machine a depot, with an invitation from the control room.
     Join(tiertrack::cli::join::Args),
     /// Run one hub.
@@ -70,6 +72,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Up(args) => tiertrack::cli::launch::up::run(args),
         Command::Deploy(args) => tiertrack::cli::launch::deploy::run(args),
         Command::Operator(command) => tiertrack::cli::operator::run(command),
+        Command::Import(args) => tiertrack::cli::import::run(*args),
         Command::Join(args) => tiertrack::cli::join::run(args),
         Command::Hub(args) => tiertrack::daemon::hub::run(args),
         Command::Depot(args) => tiertrack::daemon::depot::run(*args),

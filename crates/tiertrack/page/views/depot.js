@@ -6,6 +6,7 @@ import { href } from "../route.js";
 import { store } from "../store.js";
 import { html } from "../vendor/htm-preact.js";
 import { isPastLimit, unitOf } from "./drill.js";
+import { Import } from "./import.js";
 import { Badge, Card, More, Trouble, useFetch } from "./parts.js";
 
 /**
@@ -61,5 +62,6 @@ export function Readings() {
       <nav>${sensors.toSorted((a, b) => rank(a) - rank(b)).map(tile)}</nav>
       <${More} count=${(fetched.data?.total ?? 0) - sensors.length} noun="sensor" />
     <//>
+    <${Import} sensors=${sensors.map((it) => it.sensor)} />
   `;
 }

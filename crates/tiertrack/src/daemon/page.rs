@@ -19,7 +19,7 @@ pub(super) fn router(is_depot: bool) -> Router {
     let files = files! {
         "index.html" "icon.svg" "style/answers.css" "style/base.css" "style/network.css"
         "api.js" "app.js" "chart.js" "format.js" "live.js" "route.js" "store.js" "trace.js"
-        "views/pending.js" "depot.js" "views/maintenance.js" "views/depot.js" "style/depot.css"
+        "views/pending.js" "depot.js" "views/maintenance.js" "views/depot.js" "views/import.js" "style/depot.css"
         "views/alarms.js" "views/rejections.js" "views/answers.js" "views/drill.js" "views/editor.js" "views/map.js"
         "views/network.js" "views/overview.js" "views/parts.js" "views/pins.js" "views/rows.js"
         "views/ranking.js" "views/excursions.js" "views/sensors.js" "style/excursions.css"

@@ -29,6 +29,7 @@ mod fleet_changes;
 mod hostile_clients;
 mod http;
 mod hub_copies;
+mod importing;
 mod intruders;
 mod joining;
 mod known_issues;

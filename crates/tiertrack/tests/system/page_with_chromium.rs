@@ -3,6 +3,7 @@
 mod as_used;
 mod drafts;
 mod finding;
+mod importing;
 mod large;
 mod marks;
 mod on_site;

@@ -1,18 +1,15 @@
 //! `tiertrack log send`: gives a depot the readings in a dump. It knows those that it has already, so this can be run again.
 
 use std::path::Path;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::client::{self, Client};
+use crate::client::{Client, patiently};
 
 /// At most half a megabyte, with the longest of names.
 const AT_ONCE: usize = 2000;
-/// A depot answers 503 while it fetches the log that it needs to judge a reading by.
-const PATIENCE: Duration = Duration::from_secs(600);
 const MOST_SHOWN: u64 = 20;
 
 #[derive(Deserialize, Serialize)]
@@ -29,7 +26,7 @@ pub fn send(dump: &Path, depot: &Client) -> anyhow::Result<()> {
     let (mut rows, mut counts, mut rejected) = (open()?.peekable(), [0; 3], 0);
     while rows.peek().is_some() {
         let batch = rows.by_ref().take(AT_ONCE).collect::<Result<Vec<_>, _>>().with_context(unreadable)?;
-        let receipt = post(depot, &json!(batch))?;
+        let receipt = patiently(|| depot.post("/api/v1/readings?rescued=true", &json!(batch)))?;
         for (count, field) in counts.iter_mut().zip(["accepted", "duplicate", "pending"]) {
             *count += receipt[field].as_u64().context("the reply is no receipt; give a depot's URL")?;
         }
@@ -56,16 +53,4 @@ fn rows_of(dump: &Path) -> anyhow::Result<impl Iterator<Item = csv::Result<Row>>
         "its first line must be the header `logged_at,sensor,time,value`"
     );
     Ok(reader.into_deserialize())
-}
-
-fn post(depot: &Client, batch: &Value) -> Result<Value, client::Error> {
-    let began = Instant::now();
-    loop {
-        match depot.post("/api/v1/readings?rescued=true", batch) {
-            Err(client::Error::Refused { status: 429 | 503, .. }) if began.elapsed() < PATIENCE => {
-                std::thread::sleep(Duration::from_secs(1));
-            }
-            outcome => return outcome,
-        }
-    }
 }

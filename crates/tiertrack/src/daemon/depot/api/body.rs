@@ -50,9 +50,8 @@ pub async fn log(
     };
     let key = request.headers().get("idempotency-key").filter(|key| !key.is_empty()).cloned();
     let mut account = api.budget.open_account();
-    let late = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body took too long to arrive");
     let (mut head, body) = request.into_parts();
-    let bytes = tokio::time::timeout(DEADLINE, receive(body, &mut account)).await.map_err(late)??;
+    let bytes = receive_in_time(body, &mut account).await?;
 
     let is_quick = !zipped && bytes.len() <= FREE;
     let work = move |bytes: Bytes, is_zipped: bool, vocabulary: Arc<Vocabulary>, mut account: Account| {
@@ -87,6 +86,11 @@ pub async fn log(
             Err((error, _)) => return Err(error.into()),
         }
     }
+}
+
+pub async fn receive_in_time(body: Body, account: &mut Account) -> Result<Vec<u8>, ApiError> {
+    let late = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body took too long to arrive");
+    tokio::time::timeout(DEADLINE, receive(body, account)).await.map_err(late)?
 }
 
 /// A body that is refused is still read to its end, and dropped: most clients look for the reply only after they have

@@ -5,6 +5,7 @@ mod body;
 mod budget;
 mod excursions;
 mod gaps;
+mod import;
 mod influx;
 mod readings;
 mod sensors;
@@ -56,6 +57,8 @@ pub fn router(task: Handle, dead_letters: DeadLetters) -> Router {
         .route("/api/v1/history", get(sensors::history))
         .route("/api/v1/gaps", get(gaps::get))
         .route("/api/v1/readings", post(readings::post).get(readings::get))
+        .route("/api/v1/import", post(import::post))
+        .route("/api/v1/import/preview", post(import::preview))
         .route("/api/v1/webhooks/{name}", post(webhooks::receive).layer(map_request(influx::as_bearer)))
         .route("/api/v1/rejections", get(rejections))
         .route("/api/v1/mqtt/unusable", get(unusable))
@@ -84,7 +87,7 @@ async fn unusable(State(api): State<Api>, _: MayRead) -> Result<Json<Vec<Unusabl
     info(title = "tiertrack depot", description = "Times are Unix milliseconds. A refusal is `{\"error\": \"…\"}`."),
     paths(readings::post, readings::get, gaps::get, influx::write, influx::ping, webhooks::receive, rejections, unusable,
         excursions::list, excursions::counts, excursions::acknowledge, excursions::acknowledge_many,
-        excursions::recheck,
+        excursions::recheck, import::preview, import::post,
         sensors::whoami, sensors::uplink, sensors::list, sensors::latest, sensors::history),
     security(("token" = [])),
 )]
