@@ -132,7 +132,8 @@ impl<'a, R: Read + Seek> Rows<'a, R> {
                     return Err(refusal);
                 }
                 // Right under the names may stand limits, or sensors' numbers.
-                let is_label = self.last_row.is_none() && !is_like_a_row && time.starts_with(char::is_alphabetic);
+                let label = if time.is_empty() { cells.get(0) } else { time };
+                let is_label = self.last_row.is_none() && !is_like_a_row && label.starts_with(char::is_alphabetic);
                 self.doubt = self.doubt.take().or((!is_label).then_some(refusal));
             }
             _ => {}
@@ -168,7 +169,7 @@ impl<'a, R: Read + Seek> Rows<'a, R> {
         }
         let place = |column| {
             let name = Some(names.get(column)).filter(|it| !it.is_empty())?;
-            words::only((0..cells.width()).filter(|&it| cells.get(it) == name))
+            words::only((0..cells.width()).filter(|&it| cells.get(it).eq_ignore_ascii_case(name)))
         };
         let has_all = self.table.time.iter().copied().chain(self.columns.of_values()).all(|it| place(it).is_some());
         has_all.then(|| (0..self.table.width()).map(|column| place(column).unwrap_or(usize::MAX)).collect())

@@ -47,7 +47,7 @@ pub fn is_of_temperature(heading: &str) -> bool {
 
 /// It measures something that is not in degrees.
 pub fn is_of_another_measure(heading: &str) -> bool {
-    let known = "humi* hum rh feucht* luftfeucht* batt* volt* pressure hpa lux lx ppm rssi";
+    let known = "humi* hum rh feucht* luftfeucht* batt* volt* pressure hpa lux lx uv ppm rssi";
     (heading.contains('%') || has(heading, known)) && !is_of_temperature(heading)
 }
 
@@ -65,7 +65,7 @@ pub fn is_of_units(heading: &str) -> bool {
 
 /// Its cells tell one series from another. If they are numbers, it must say that they are no measurements.
 pub fn is_of_series(heading: &str, has_numbers: bool) -> bool {
-    let known = "entity sensor device serial logger probe channel tags name field measurement metric location topic";
+    let known = "entity sensor device serial logger transmitter probe channel tags name field measurement metric location topic";
     has(heading, known) && !has(heading, "status state alarm* user") && (!has_numbers || has(heading, "id serial"))
 }
 

@@ -61,7 +61,8 @@ fn the_table_is_found_in_any_layout() {
         "note,Time,Temp °C\n\"two\nlines\",2026-02-13 10:00,4.5\n,2026-02-13 10:05,-1.8e1\n,2026-02-13 10:05,-18\n",
         "Time zone,UTC\nMätt;Värde (°C)\n2026-02-13 10:00;4,5\n2026-02-13 10:05;-18\n",
         "serial,timestamp,temp_c\n1700000001,1770976800,4.5\n1700000001,1770977100.0,-18\n",
-        "Time,Temp (K)\n2026-02-13 10:00,277.65\n\nTemp (K),Time\n255.15,2026-02-13 10:05\n",
+        ",Time,1,2\nS/N,,000123,000123\nProperty,,Temperature °C,Humidity\n1,2026-02-13 10:00,4.5,50\n2,2026-02-13 10:05,-18,51\n",
+        "Time,Temp (K)\n2026-02-13 10:00,277.65\n\nTEMP (K),TIME\n255.15,2026-02-13 10:05\n",
         "Date,Time,AM/PM,Temp (C),Elapsed\n2026-02-13,10:00,AM,4.5,00:00\n2026-02-13,10:05,AM,-18,00:05\n",
     ] {
         assert_eq!(read(file, IN_UTC), TWO, "{file}");

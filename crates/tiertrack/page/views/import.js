@@ -22,7 +22,7 @@ const LARGEST = 32 << 20;
 /** @param {string} path @param {Upload} upload */
 async function post(path, { bytes, options }) {
   const response = await request(`${path}?${options}`, { method: "POST", body: bytes, signal: AbortSignal.timeout(TIMEOUT_MS) });
-  return response.json();
+  return /** @type {Response} */ (response).json();
 }
 
 /** It is read once, so that what is imported is what was previewed. @param {HTMLFormElement} form */

@@ -1,0 +1,31 @@
+# Importing loggers' files
+
+An outside test as a new user had all 21 layouts of loggers' files refused, and its own script then raised 63 alerts and claimed a sensor's series.
+We chose one reader that knows no vendor, refuses what it would have to guess, and checks the whole file before it hands out a reading.
+
+## The options
+
+Only the chosen column was built. The others lost on a file that shows why.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Layouts | Vote for the separator and column that most often have a time beside a number | A parser for each vendor: one vendor's program alone writes five separators and orders of dates |
+| Splitting | Lines first, then `csv-core` on each. Lines are joined only if a quote closes at a cell's end within 8 lines | `csv` over the whole file: one logger's preamble opens a quote that never closes, which swallows the table |
+| Decoding | One lossy call, and units found beside whatever is left of `°` | Detecting the encoding: only the degree sign needs it |
+| Order of dates | The only order in which every date exists | The order that makes the steps even: `03/02` then `04/02` is a day or a month, and both are even |
+| A stated zone against `--zone` | Refuse, unless `--overrule` | Letting either win in silence: a flag that is reused from another file, or a logger that was set wrongly, then moves every reading |
+| The hour that comes twice | Exactly one step back, in rows that otherwise run one way. Else `--repeated-hour` | The first turn by default: a file that starts within the second is then an hour out |
+| Daily minimum and maximum | Refused | As readings, 47 warm minutes become nine hours |
+| Newest first | Sort in runs of 16 MiB in a temporary file, and merge | Reading backwards: exports come by entity, oldest or newest first. The merge also finds two values for one time |
+| The page | The file is posted twice, and logged as one batch | Keeping it at the depot between preview and import, which needs an expiry and a budget. Or a second reader in JavaScript |
+
+`--history` is off by default, since a logger that arrives with a shipment must page for its journey ([late excursions](../docs/excursions.md#imports)).
+
+## What the trials found
+
+- 13 look-alikes of real layouts gave their answers at the first try. With a zone, an order or a unit left out, each gave the same answer or named the option.
+- About 400 variants of seven of them, as spreadsheets and people save files, had no misread. Four were refused needlessly. Headings that were repeated in other capitals now match.
+  Still refused: a stated zone with more cells after it (two variants), and one tag in two Unicode forms.
+- Vendors' files from three public projects (msupply-foundation/temperature-sensor, ibot-geoecology/myClim, abazemore/dataloggergraphs) found what our own had not. We compared counts and first rows, not every value.
+  Serial numbers under the headings were taken for readings without a time, which refused the file. `--sensor` took a column of UV light as the only one left. Both are mended. AM and PM in Czech are still refused.
+- Wrong guesses, caught on rereading: after lossy decoding, `Kök` ends in what looks like `°k`. `T1 (K)` may be a thermocouple's type. A column `unit` may name fridges from A to F. Each would have converted values, and each now has a test.
