@@ -27,5 +27,5 @@ Only the chosen column was built. The others lost on a file that shows why.
 - About 400 variants of seven of them, as spreadsheets and people save files, had no misread. Four were refused needlessly. Headings that were repeated in other capitals now match.
   Still refused: a stated zone with more cells after it (two variants), and one tag in two Unicode forms.
 - Vendors' files from three public projects (msupply-foundation/temperature-sensor, ibot-geoecology/myClim, abazemore/dataloggergraphs) found what our own had not. We compared counts and first rows, not every value.
-  Serial numbers under the headings were taken for readings without a time, which refused the file. `--sensor` took a column of UV light as the only one left. Both are mended. AM and PM in Czech are still refused.
+  Serial numbers under the headings were taken for readings without a time, which refused the file. `--sensor` took a column of UV light as the only one left. A table of marks that has the readings' own two headings would have been read as more readings. All three are mended. AM and PM in Czech are still refused.
 - Wrong guesses, caught on rereading: after lossy decoding, `Kök` ends in what looks like `°k`. `T1 (K)` may be a thermocouple's type. A column `unit` may name fridges from A to F. Each would have converted values, and each now has a test.

@@ -107,6 +107,11 @@ impl Columns {
         self.series.iter().map(|it| it.column)
     }
 
+    /// Whether each row says which series it is of.
+    pub fn is_by_rows(&self) -> bool {
+        self.sensor.is_some() || self.series.iter().any(|it| !it.texts.is_empty())
+    }
+
     pub fn stated_units(&self) -> impl Iterator<Item = Unit> {
         self.series.iter().filter_map(|it| if let Measure::Stated(unit) = it.measure { Some(unit) } else { None })
     }

@@ -172,6 +172,10 @@ impl<'a, R: Read + Seek> Rows<'a, R> {
             words::only((0..cells.width()).filter(|&it| cells.get(it).eq_ignore_ascii_case(name)))
         };
         let has_all = self.table.time.iter().copied().chain(self.columns.of_values()).all(|it| place(it).is_some());
-        has_all.then(|| (0..self.table.width()).map(|column| place(column).unwrap_or(usize::MAX)).collect())
+        // A database's export has other tags for each series. A logger's table of marks only shares its time and its value.
+        let is_same =
+            || cells.filled() == names.filled() && (0..names.width()).filter_map(place).count() == names.filled();
+        (has_all && (self.columns.is_by_rows() || is_same()))
+            .then(|| (0..self.table.width()).map(|column| place(column).unwrap_or(usize::MAX)).collect())
     }
 }

@@ -56,7 +56,7 @@ fn the_table_is_found_in_any_layout() {
         "Trip: \"north\nAll in degrees Celsius\nStart,2026-02-13 10:00\n\nNo,Date,Time,Value\n1,2026/02/13,10:00:00, 4.5\n2,2026/02/13,10:05:00,-18\nMean,,,-6.75\n",
         "\"Time\", \"RH, %\", \"Temp, °F\", \"Dew point, °F\"\n2/13/2026 10:00 AM, 50, 40.1, 3\n2/13/2026 10:05 AM, 50, -0.4, 3\n",
         "Time|ch1|ch2\n|lx|°C\n\n13 Feb 2026 10:00|7|4.5\n13 Feb 2026 10:05|8|-18\n",
-        "Temp unit: C\nMarks:\n\tTime\tMark\n\t2026-02-13 10:01\t1\nData:\n\tTime\tT\tOut\n\t2026-02-13 09:55\t--.-\tx\n\t2026-02-13 10:00\t+4.5\n\t2026-02-13 10:05\t-18\tx\nKey: 12\n",
+        "Temp unit: C\nMarks:\n\tNumber\tT\tTime\n\t1\t7.5\t2026-02-13 10:01\nData:\n\tTime\tT\tOut\n\t2026-02-13 09:55\t--.-\tx\n\t2026-02-13 10:00\t+4.5\n\t2026-02-13 10:05\t-18\tx\nKey: 12\n",
         "2026-02-13T10:05:00Z,-18°C\n2026-02-13T11:00:00+01:00,4.5 °C\n",
         "note,Time,Temp °C\n\"two\nlines\",2026-02-13 10:00,4.5\n,2026-02-13 10:05,-1.8e1\n,2026-02-13 10:05,-18\n",
         "Time zone,UTC\nMätt;Värde (°C)\n2026-02-13 10:00;4,5\n2026-02-13 10:05;-18\n",
@@ -194,7 +194,7 @@ fn two_series_are_never_one_sensor() {
     refused("Time,Temp (C),Temp (C)\n1770976800,4,5\n", "column Temp=a", &["its number"]);
     refused("Time,Temp (C),Count\n1770976800,,5\n", "sensor a", &["--column"]);
     refused("Time,Temp (C)\n1770976800,4\n1770976800,5\n", "sensor a", &["line 3", "line 2"]);
-    let long = "name,tags,time,value\ncold,\"site=n,at=x\",1770976800,4.5\ncold,\"site=n,at=y\",1770976900,9\nname,tags,time,value\ncold,\"site=n,at=x\",1770977100,-18\n";
+    let long = "name,tags,time,value\ncold,\"site=n,at=x\",1770976800,4.5\ncold,\"site=n,at=y\",1770976900,9\nname,tags,host,time,value\ncold,\"site=n,at=x\",h,1770977100,-18\n";
     assert_eq!(read(long, "rows cold,x=a; unit C"), TWO);
     refused(long, "sensor a; unit C", &["line 3", "--rows"]);
     refused(long, "rows n=a; unit C", &["line 3", "--rows"]);

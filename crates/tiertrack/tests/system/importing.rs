@@ -35,7 +35,7 @@ fn a_dry_run_prints_utc_and_celsius_and_needs_no_network() {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, "Van 7\nTime;Temp (°F)\n03.02.2026 10:00;41,9\n").unwrap();
     let run = |options: &[&str]| {
-        tiertrack(&[&["import", file.path().to_str().unwrap(), "--dry-run", "--sensor", "a,b"], options].concat())
+        tiertrack([&["import", file.path().to_str().unwrap(), "--dry-run", "--sensor", "a,b"], options].concat())
     };
     let printed = succeeded(run(&["--zone", "-05:00", "--dates", "dmy"]));
     assert_eq!(printed, "sensor,time,value\n\"a,b\",2026-02-03T15:00:00.000Z,5.5\n");
