@@ -21,6 +21,7 @@ pub struct Columns {
     unit: Option<usize>,
     /// Those that tell series apart, so that each has one text throughout a series.
     labels: Vec<usize>,
+    is_by_rows: bool,
     has_commas_between: bool,
 }
 
@@ -100,7 +101,9 @@ impl Columns {
             Some(column + 1).filter(has_units).or_else(|| words::only((0..table.width()).filter(has_units)))
         });
         let labels = (0..table.width()).filter(is_label).collect();
-        Ok(Columns { series, sensor, unit, labels, has_commas_between: table.separator == ',' })
+        let is_by_rows =
+            series.iter().any(|it| !it.texts.is_empty() || table.is_headed(it.column, |it| words::is(it, &["value"])));
+        Ok(Columns { series, sensor, unit, labels, is_by_rows, has_commas_between: table.separator == ',' })
     }
 
     pub fn of_values(&self) -> impl Iterator<Item = usize> {
@@ -109,7 +112,7 @@ impl Columns {
 
     /// Whether each row says which series it is of.
     pub fn is_by_rows(&self) -> bool {
-        self.sensor.is_some() || self.series.iter().any(|it| !it.texts.is_empty())
+        self.is_by_rows
     }
 
     pub fn stated_units(&self) -> impl Iterator<Item = Unit> {

@@ -19,7 +19,12 @@ const MOST_WAITING: usize = 1_000_000;
 const YEAR_2000: i64 = 946_684_800_000;
 
 /// The order that is given or stated, or else the only one in which all of the dates exist.
-pub fn date_order(table: &Table, options: &Options, mut rows: Rows<impl Read + Seek>) -> Result<DateOrder, Error> {
+/// It is none if the first row needs no order, which spares most files a second reading.
+pub fn date_order(
+    table: &Table,
+    options: &Options,
+    mut rows: Rows<impl Read + Seek>,
+) -> Result<Option<DateOrder>, Error> {
     let formats = table.preamble.iter().map(String::as_str).filter(|line| line.to_lowercase().contains("format"));
     let stated = words::only(table.heading_parts(table.time[0]).chain(formats).filter_map(words::date_order_in));
     if let Some(order) = options.dates {
@@ -28,14 +33,16 @@ pub fn date_order(table: &Table, options: &Options, mut rows: Rows<impl Read + S
                 "the file says that its dates are {}; leave out --dates, or add --overrule",
                 it.word()
             ))),
-            None => Ok(order),
+            None => Ok(Some(order)),
         };
     }
     let mut orders = stated.map_or(vec![DateOrder::Dmy, DateOrder::Mdy, DateOrder::Ymd], |it| vec![it]);
     // The first row that each pair of orders reads differently.
     let mut doubts: Vec<([DateOrder; 2], u64, String)> = Vec::new();
+    let mut is_needed = false;
     rows.for_each(|row| {
         if let Written::Civil(day @ Day::Unordered(_), ..) = row.time {
+            is_needed = true;
             orders.retain(|&it| day.date(it).is_some());
             for pair in
                 orders.iter().enumerate().flat_map(|(at, &one)| orders[..at].iter().map(move |&other| [other, one]))
@@ -51,10 +58,10 @@ pub fn date_order(table: &Table, options: &Options, mut rows: Rows<impl Read + S
                 )));
             }
         }
-        Ok(orders.len() > 1)
+        Ok(is_needed && orders.len() > 1)
     })?;
     match doubts.into_iter().find(|(pair, ..)| pair.iter().all(|it| orders.contains(it))) {
-        None => Ok(orders[0]),
+        None => Ok(is_needed.then_some(orders[0]).or(stated)),
         Some((_, line, text)) => {
             let options = Vec::from_iter(orders.iter().map(|it| format!("--dates {}", it.word()))).join(" or ");
             Err(Error::Line(line, format!("{text} can be read as more than one date; give {options}")))
@@ -71,7 +78,7 @@ enum Instant {
 
 pub struct Localizer<'a> {
     options: &'a Options,
-    dates: DateOrder,
+    dates: Option<DateOrder>,
     stated: Option<TimeZone>,
     /// Whether the zone that is given has been held against the one that is stated.
     is_compared: bool,
@@ -88,7 +95,7 @@ struct Repeated {
 }
 
 impl<'a> Localizer<'a> {
-    pub fn new(table: &Table, options: &'a Options, dates: DateOrder) -> Self {
+    pub fn new(table: &Table, options: &'a Options, dates: Option<DateOrder>) -> Self {
         let in_headings =
             words::only(table.time.iter().flat_map(|&it| table.heading_parts(it)).filter_map(words::zone_at_end));
         // Beside a word on summer time, an offset may be only the winter's.
@@ -134,12 +141,14 @@ impl<'a> Localizer<'a> {
             Written::Unix(time) => return Ok(Instant::Once(time)),
             Written::Civil(day, clock, suffix) => (day, clock, suffix),
         };
+        let order = self.dates.or(matches!(day, Day::Plain(_)).then_some(DateOrder::Ymd));
+        let order = order.ok_or_else(|| refusal("is not written as the first row's time is; give --dates"))?;
         let local = day
-            .date(self.dates)
+            .date(order)
             .and_then(|it| it.to_datetime(Time::midnight()).checked_add(SignedDuration::from_millis(clock)).ok());
         let local = local.filter(|it| it.year() < 9999).ok_or_else(|| match day {
             Day::Plain(_) => refusal("is no date"),
-            Day::Unordered(_) => refusal(&format!("is no date in the order {}; see --dates", self.dates.word())),
+            Day::Unordered(_) => refusal(&format!("is no date in the order {}; see --dates", order.word())),
         })?;
         let at = |offset: Offset| offset.to_timestamp(local).expect("the year is in range");
         if let Suffix::Offset(offset) = suffix {

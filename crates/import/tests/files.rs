@@ -131,6 +131,7 @@ fn the_order_of_dates_is_settled_by_any_row_or_asked_for() {
     assert_eq!(read(file("04/02/2026").replace("Time", "Time (dd/MM/yyyy hh:mm)"), IN_UTC)[0], "a 02-03T10:00:00 4");
     refused(&file("04/02/2026"), IN_UTC, &["line 2", "--dates dmy or --dates mdy"]);
     refused(&file("13/02/2026"), "sensor a; zone UTC; dates mdy", &["line 20002", "--dates"]);
+    refused("Time,Temp (C)\n2026-02-01 10:00,4\n03/02/2026 10:00,4\n", IN_UTC, &["line 3", "--dates"]);
     refused("Time,Temp (C)\n13/02/26 10:00,4\n", IN_UTC, &["--dates dmy or --dates ymd"]);
     refused("Time,Temp (C)\n13/02/2026 10:00,4\n02/14/2026 10:00,4\n", IN_UTC, &["line 3", "--dates"]);
 }
