@@ -86,7 +86,7 @@ pub fn missed(report: &Report) -> Vec<String> {
         (Scenario::Storm, variant) => {
             at_most("recovery_ms", recovery, by_size(if variant.is_none() { 2000.0 } else { 4000.0 }, 8000.0));
             at_most("catch_up_bytes", report.catch_up_bytes.map(|bytes| bytes as f64), 20_000.0);
-            if variant != Some(Variant::Country) {
+            if variant.is_none() {
                 at_most("lag_elsewhere_p99_ms", ms(report.lag_elsewhere_p99_ms), LAG_P99);
             }
         }

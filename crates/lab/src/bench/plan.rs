@@ -45,6 +45,8 @@ pub enum Scenario {
 pub enum Variant {
     /// storm: every depot at once, reading at the ordinary rate.
     Country,
+    /// storm: every third depot at once, reading at the ordinary rate.
+    Long,
     /// reparent: the hub's depots are lost with it, and one stays away until the end.
     WithDepots,
     /// blackhole, failover: the node is paused.
@@ -130,7 +132,7 @@ impl Plan {
         let fits = matches!(
             (self.scenario, self.variant),
             (_, None)
-                | (Storm, Some(Country | History))
+                | (Storm, Some(Country | Long | History))
                 | (Flood, Some(Overload))
                 | (Reparent, Some(WithDepots))
                 | (Blackhole, Some(Paused | FromRoots | Barrage))

@@ -152,12 +152,16 @@ impl Planner<'_> {
         }
     }
 
-    /// Up to three regions, whose cuts end 20 s apart; or all of them together.
+    /// Up to three regions, whose cuts end 20 s apart; or all of them together, or a third of each.
     fn storms(&mut self) {
         let (hubs, length) = (self.shuffled_hubs(), Ms::from(self.plan.storm_seconds) * 1000);
         let first = WARM_UP + self.rng.random_range(0..4000);
         if self.plan.variant == Some(Variant::Country) {
             return hubs.into_iter().for_each(|hub| self.cut_region(hub, first, length));
+        }
+        if self.plan.variant == Some(Variant::Long) {
+            let depots = (0..self.fleet.depots.len()).step_by(3);
+            return depots.for_each(|depot| self.add(Target::Depot(depot), Fault::Cut, first, length));
         }
         for (&hub, place) in hubs.iter().take((hubs.len() / 10).clamp(1, 3)).zip(0..) {
             let from = first + place * 20_000 + self.rng.random_range(0..4000);

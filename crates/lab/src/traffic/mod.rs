@@ -11,6 +11,7 @@ pub mod large_hub;
 mod network;
 mod node;
 mod parts;
+mod recovery;
 pub mod rehearsal;
 mod run;
 mod tally;

@@ -100,7 +100,7 @@ pub fn run(Args { bench: args, trace, weigh_vault }: Args) -> Result<()> {
     }
     let roots = Vec::from_iter(world.nodes[world.network.first_root..].iter().map(|root| root.name.clone()));
     scales.iter().for_each(Scales::print);
-    tally.print(&Faults::new(&fleet, &roots, 0, world.outages.clone())?, &world.room().state);
+    tally.print(world.workload, &Faults::new(&fleet, &roots, 0, world.outages.clone())?, &world.room().state);
     Ok(())
 }
 

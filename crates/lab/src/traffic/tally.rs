@@ -12,18 +12,21 @@ use tiertrack_root::{Command, LinkEvent, State};
 
 use super::control_room::ControlRoom;
 use super::node::START;
+use super::recovery;
 use crate::bench::excursions::FAILED_FROM;
+use crate::bench::plan::Variant;
+use crate::bench::workload::Workload;
 
 /// A root's daemon waits so long for an excursion that it has been told of, before it raises the alarm `unlisted`.
 const UNLISTED_ALARM_AFTER: Millis = 5000;
 
 /// How a depot was shown in one second.
-struct Sighting {
-    at: Millis,
-    depot: usize,
+pub(super) struct Sighting {
+    pub at: Millis,
+    pub depot: usize,
     is_waived: bool,
-    is_stale: bool,
-    age: Millis,
+    pub is_stale: bool,
+    pub age: Millis,
 }
 
 pub struct Tally<'a> {
@@ -113,7 +116,7 @@ impl<'a> Tally<'a> {
     }
 
     /// A Markdown table, and then one line of JSON. Ingress is given as a part of the limit.
-    pub fn print(&self, faults: &Faults, state: &State) {
+    pub fn print(&self, workload: &Workload, faults: &Faults, state: &State) {
         let status = state.status();
         let (limit, seconds) = (status.limit * status.raw_bytes_per_s, self.ingress.len() - 1);
         println!("| message | count | bytes each | of the limit |\n|---|---|---|---|");
@@ -130,7 +133,7 @@ impl<'a> Tally<'a> {
             let with_path = firsts.iter().filter(|&(&depot, &(from, to))| faults.has_path(depot as usize, from, to));
             p99(with_path.map(|(_, (from, to))| to - from).collect())
         };
-        let figures = json!({
+        let mut figures = json!({
             "ingress_mean": round(self.ingress[seconds] as f64 / limit / seconds as f64),
             "ingress_worst_60s": round(worst_minute as f64 / limit / 60.0),
             "waived_fraction": fraction(|it| it.is_waived),
@@ -139,6 +142,11 @@ impl<'a> Tally<'a> {
             "first_alert_p99_ms": delay(&self.first_alerts),
             "first_listing_p99_ms": delay(&self.first_listings),
         });
+        if workload.plan.variant == Some(Variant::Long) {
+            for (name, value) in recovery::figures((workload, state.catalog()), faults, &self.sightings) {
+                figures[name] = value;
+            }
+        }
         println!("{figures}");
     }
 }
