@@ -21,7 +21,7 @@ use super::resets::Resets;
 use super::rule_gaps::Patience;
 use super::silence::{freshness, silent};
 use super::upload::{Trickle, Upload};
-use tiertrack_protocol::backlog::{MOST_LATE, MOST_OLD, STEP_ENTRIES, is_backlog};
+use tiertrack_protocol::backlog::{MOST_LATE, MOST_OLD, Quota, is_backlog};
 use tiertrack_protocol::clock::PeerClock;
 use tiertrack_protocol::intervals::merge_into;
 use tiertrack_protocol::message::{DepotReport, DepotToHub, HubHeartbeat, Received, Welcome};
@@ -387,7 +387,8 @@ impl Session {
         if self.numbering.layout.version > old.version {
             entries = self.evaluator.backfill(log, old.version)?;
         }
-        let most = if self.has_reported || old.time >= to - LONG_BACKLOG { STEP_ENTRIES } else { FIRST_STEP_ENTRIES };
+        let is_first_of_many = !self.has_reported && old.time < to - LONG_BACKLOG;
+        let most = if is_first_of_many { FIRST_STEP_ENTRIES } else { Quota::of(&layout).step };
         self.evaluator.forget_cut_runs(log, old.fleet);
         let unmoved = patience.may_wait().then(|| (self.evaluator.clone(), self.staged_through));
         let mut step = self.evaluator.advance(log, to.min(limit), most, STEP_READINGS)?;

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use tiertrack_query::{ExcursionEvent, Key, Layout, Log, MeasureNo, Stage, Time};
 use xxhash_rust::xxh3::Xxh3;
 
-use tiertrack_protocol::backlog::{Items, MOST_OLD, late_entries, late_excursions};
+use tiertrack_protocol::backlog::{Items, Quota, late_entries, late_excursions};
 use tiertrack_protocol::message::{DepotReport, DepotToHub, Received};
 use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::timing::{CHUNK_EVERY, LONG_BACKLOG, OLD_ENTRY_EVERY};
+use tiertrack_protocol::timing::{CHUNK_EVERY, LONG_BACKLOG};
 use tiertrack_protocol::validate::MOST_STAGED;
 
 use super::Depot;
@@ -121,11 +121,12 @@ pub(super) struct Trickle {
 impl Trickle {
     /// Takes in the report that follows a cursor at `since`, and returns whether that makes too much.
     pub fn overflows(&mut self, layout: &Layout, report: &DepotReport, since: Time, mono: Mono) -> bool {
-        let allowed = mono.saturating_since(self.at) / OLD_ENTRY_EVERY;
-        (self.owed, self.at) = (self.owed.saturating_sub(allowed as usize), self.at + allowed * OLD_ENTRY_EVERY);
-        let old: BTreeSet<_> = late_entries(layout, report, (since, LONG_BACKLOG)).take(MOST_OLD + 1).collect();
+        let Quota { old: most, earns_every, .. } = Quota::of(layout);
+        let allowed = mono.saturating_since(self.at) / earns_every;
+        (self.owed, self.at) = (self.owed.saturating_sub(allowed as usize), self.at + allowed * earns_every);
+        let old: BTreeSet<_> = late_entries(layout, report, (since, LONG_BACKLOG)).take(most + 1).collect();
         let new = old.difference(&self.last).count() + late_excursions(report, (since, LONG_BACKLOG));
-        let overflows = self.owed + new > MOST_OLD;
+        let overflows = self.owed + new > most;
         self.owed += if overflows { 0 } else { new };
         self.last = if old.is_empty() { std::mem::take(&mut self.last) } else { old };
         overflows
@@ -134,6 +135,8 @@ impl Trickle {
 
 #[cfg(test)]
 mod tests {
+    use tiertrack_protocol::backlog::is_backlog;
+    use tiertrack_protocol::fixtures::{NOW, layout};
     use tiertrack_query::Span;
 
     use super::*;
@@ -153,6 +156,23 @@ mod tests {
         drop_oldest_excursions(&mut events, 8);
         let kept = [(0, 0), (0, 50), (1, 10), (1, 40)];
         assert_eq!(events, Vec::from_iter(kept.into_iter().flat_map(|(sensor, start)| excursion(sensor, start))));
+    }
+
+    #[test]
+    fn a_stores_reports_hold_a_loggers_memory_but_not_one_after_another() {
+        let overflows = |sensors, seconds: [i64; 3]| {
+            let (mut layout, mut trickle) = (layout(1, "1m", 1, 0), Trickle::default());
+            layout.sensors = (0..sensors).map(|_| layout.sensors[0].clone()).collect();
+            seconds.map(|second| {
+                let window = |no| Some(NOW / 60_000 * 60_000 - (100 + 3000 * second + no) * 60_000);
+                let entries = (0..3000).map(|no| (Key { id: 0, window: window(no) }, Span::exact(1))).collect();
+                let report = DepotReport { entries, ..DepotReport::default() };
+                let overflows = trickle.overflows(&layout, &report, NOW, Mono::from_millis(1000 * second));
+                overflows || is_backlog(&layout, &report, NOW)
+            })
+        };
+        assert_eq!(overflows(1200, [0, 100, 130]), [false, true, false]);
+        assert_eq!(overflows(40, [0, 100, 130]), [true; 3]);
     }
 
     #[test]

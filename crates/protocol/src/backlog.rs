@@ -12,11 +12,11 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::message::DepotReport;
 use crate::time::Duration;
-use crate::timing::{LONG_BACKLOG, MINUTE};
+use crate::timing::{LONG_BACKLOG, MINUTE, OLD_ENTRY_EVERY};
 
 /// One step of a catch-up: about 45 minutes of Coldway's windows, which a hub can forward without pausing.
 pub const STEP_ENTRIES: usize = 1200;
-/// Entries that are over an hour late, beyond which a report is a backlog.
+/// Entries that are over an hour late, beyond which a small depot's report is a backlog.
 pub const MOST_OLD: usize = STEP_ENTRIES / 2;
 /// The same for entries that are over a minute late.
 pub const MOST_LATE: usize = 4 * STEP_ENTRIES;
@@ -26,6 +26,31 @@ const MOST_AT_ONCE: usize = 1 << 18;
 const EVENT_BYTES: usize = 9;
 /// So the two events of an excursion weigh as much as this many entries.
 const EXCURSION_WEIGHT: usize = 2 * EVENT_BYTES / 3;
+
+/// A logger's memory gives a store of 1,200 sensors up to 3,000 entries. See journal/small-backlogs.md.
+const OLD_FOR_A_SENSOR: usize = 4;
+/// Each sensor earns one in this long. That is three times what the national fleet's loggers need at peak.
+const SENSOR_EARNS_EVERY: Duration = Duration::from_secs(120);
+
+/// How much history a depot's ordinary reports may hold. It grows with the depot, as its part of the traffic limit does.
+#[derive(Clone, Copy)]
+pub struct Quota {
+    /// Entries that are over an hour late, at once.
+    pub old: usize,
+    /// In how long it earns another.
+    pub earns_every: Duration,
+    /// The entries and events in one step of a catch-up.
+    pub step: usize,
+}
+
+impl Quota {
+    pub fn of(layout: &Layout) -> Quota {
+        let sensors = layout.sensors.iter().filter(|it| it.retired.is_none()).count().max(1);
+        let old = (OLD_FOR_A_SENSOR * sensors).clamp(MOST_OLD, MOST_LATE);
+        let earns_every = (SENSOR_EARNS_EVERY / sensors as i64).clamp(Duration::from_millis(1), OLD_ENTRY_EVERY);
+        Quota { old, earns_every, step: old.max(STEP_ENTRIES) }
+    }
+}
 
 /// The entries of windows that had ended `by` this long at `since`.
 pub fn late_entries<'a>(
@@ -56,7 +81,7 @@ pub fn late_excursions(report: &DepotReport, (since, by): (Time, Duration)) -> u
 pub fn is_backlog(layout: &Layout, report: &DepotReport, since: Time) -> bool {
     let late = |by| late_entries(layout, report, (since, by)).count() + late_excursions(report, (since, by));
     let rows = |key: &Key<MeasureNo>| layout.measures.get(key.id as usize).map_or(0, |measure| measure.feeds.len());
-    late(LONG_BACKLOG) > MOST_OLD
+    late(LONG_BACKLOG) > Quota::of(layout).old
         || late(MINUTE) > MOST_LATE
         || report.entries.keys().map(rows).sum::<usize>() + report.excursions.len() > MOST_AT_ONCE
 }

@@ -116,7 +116,7 @@ impl Tuning {
 pub const MINUTE: Duration = secs(60);
 /// The contract's too: a depot that is further behind than this may be left to catch up out of spare budget.
 pub const LONG_BACKLOG: Duration = hours(1);
-/// One entry that is later than that may go in an ordinary report this often: four times as often as Coldway's windows end.
+/// One entry that is later than that may go in a small depot's ordinary report this often: four times as often as Coldway's windows end.
 pub const OLD_ENTRY_EVERY: Duration = millis(500);
 /// How long a depot's link should take to carry a piece of a backlog. A hub answers a frame that is still arriving as often.
 pub const PIECE_TAKES: Duration = millis(500);

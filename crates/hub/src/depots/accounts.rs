@@ -6,7 +6,7 @@
 use tiertrack_query::{DepotId, Layout};
 
 use crate::Hub;
-use tiertrack_protocol::backlog::{MOST_LATE, MOST_OLD, STEP_ENTRIES};
+use tiertrack_protocol::backlog::{MOST_LATE, MOST_OLD, Quota};
 use tiertrack_protocol::message::DepotReport;
 use tiertrack_protocol::time::{Duration, Mono};
 
@@ -20,10 +20,10 @@ pub(crate) struct Account {
 }
 
 /// More than live sensors can cause in a beat: an end and an amendment for each measure, an event for each sensor under each
-/// rule, and the two entries a second of history that a depot allows itself.
-fn routine(layout: &Layout) -> usize {
+/// rule, and the history that a depot allows itself in two seconds.
+fn routine(layout: &Layout, quota: Quota) -> usize {
     let tracks: usize = layout.monitors.iter().map(|monitor| monitor.sensors.len()).sum();
-    2 * layout.measures.len() + EVENT_WEIGHT * tracks + 4
+    2 * layout.measures.len() + EVENT_WEIGHT * tracks + (Duration::from_secs(2) / quota.earns_every) as usize
 }
 
 impl Hub {
@@ -31,12 +31,13 @@ impl Hub {
     pub(super) fn charge(&mut self, depot: DepotId, report: &DepotReport) -> bool {
         let weight = report.entries.len() + EVENT_WEIGHT * report.excursions.len();
         let Some(member) = self.members.get(&depot).filter(|_| weight > 0) else { return true };
-        let (routine, now) = (routine(&member.config().layout), self.horizon().0);
+        let quota = Quota::of(&member.config().layout);
+        let (routine, now) = (routine(&member.config().layout, quota), self.horizon().0);
         let beat = self.tuning.beat.as_millis() as usize;
         let earned = |time: Duration, rate: usize| (time.as_millis().max(0) as usize).saturating_mul(rate) / beat;
         // A catch-up earns for the log time that it covers, but no log that runs ahead does.
         let caught_up = Duration::between(member.latest().cursor().time.min(now), report.cursor.time.max(-1).min(now));
-        let (most, from_spare) = (STEP_ENTRIES + 2 * routine, if self.has_spare_budget() { MOST_OLD } else { 0 });
+        let (most, from_spare) = (quota.step + 2 * routine, if self.has_spare_budget() { MOST_OLD } else { 0 });
         let account = self.accounts.entry(depot).or_insert(Account { balance: most, at: self.clock });
         let waited = self.clock - std::mem::replace(&mut account.at, self.clock);
         let balance = (account.balance + earned(waited, routine + from_spare)).min(most);
