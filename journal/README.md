@@ -152,6 +152,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Knowing that an alert has paged](knowing-that-an-alert-paged.md)
 - [Every note on an excursion is kept](notes-on-excursions.md)
 - [A token for one customer](scoped-tokens.md)
+- [Tokens that end, for several sites, and maintenance by their staff](tokens-of-staff.md)
 - [What a screen costs in a large fleet](screens.md)
 - [Acknowledging, escalating and maintenance](the-shift.md)
 

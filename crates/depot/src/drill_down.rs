@@ -85,9 +85,9 @@ impl DrillDown {
     }
 }
 
-/// The roots ask only a depot that the token may see, so any that it names is this one.
+/// The roots ask only a depot that the token may see, so any that it names can stand for this one.
 fn own_numbers<'a>(numbering: &'a Numbering, only: &'a Selector) -> impl Fn(SensorNo) -> bool {
-    numbering.admitted(only.get("depot").unwrap_or(""), only)
+    numbering.admitted(only.get("depot").and_then(|names| names.first()).map_or("", |name| name), only)
 }
 
 /// A lost disk may have gone on logging until this one's first reading after the reset, and so may have had any between that and

@@ -51,6 +51,7 @@ mod spread;
 mod stamps;
 mod standing;
 mod supply;
+mod token_clock;
 mod trimming;
 mod trust;
 mod upload;
@@ -103,6 +104,7 @@ pub use self::stamps::{Dating, Sending, Sent, TooWide};
 use self::standing::Standing;
 use self::supply::Supplier;
 pub use self::supply::extract;
+pub use self::token_clock::TokenClock;
 use self::trimming::Ageing;
 use self::trust::Trust;
 

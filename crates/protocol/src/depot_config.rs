@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Cell, Key, Layout, MeasureNo, Span};
+use tiertrack_query::{Cell, Key, Layout, MeasureNo, Span, Time};
 
 use crate::signing::{Hash, hash_of};
 
@@ -33,11 +33,23 @@ pub struct Token {
     /// The sensors that it may see.
     #[serde(default)]
     pub only: crate::Selector,
+    /// By the roots' time.
+    pub ends_at: Option<Time>,
 }
 
 impl Token {
     pub fn new(hash: TokenHash, role: Role) -> Token {
-        Token { hash, role, name: None, only: crate::Selector::default() }
+        Token { hash, role, name: None, only: crate::Selector::default(), ends_at: None }
+    }
+
+    /// Returns its end, if that has come by `time`.
+    pub fn ended_by(&self, time: Time) -> Option<Time> {
+        self.ends_at.filter(|&end| end <= time)
+    }
+
+    /// A network always keeps one such, or nobody could make another.
+    pub fn administers_for_good(&self) -> bool {
+        self.role == Role::Admin && self.ends_at.is_none()
     }
 }
 

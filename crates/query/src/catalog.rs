@@ -262,18 +262,18 @@ impl Catalog {
         all.map(move |label| (self.schema.name(label), self.label(&self.depots[depot as usize], sensor.into(), label)))
     }
 
-    /// A test of whether a sensor has all of these texts under these names. `sensor` and `depot` count as labels.
-    pub fn having<'a>(&'a self, labels: &'a BTreeMap<String, String>) -> impl Fn(DepotId, SensorNo) -> bool {
+    /// A test of whether a sensor has one of its texts under each of these names. `sensor` and `depot` count as labels.
+    pub fn having<'a>(&'a self, labels: &'a BTreeMap<String, BTreeSet<String>>) -> impl Fn(DepotId, SensorNo) -> bool {
         let label_named = |name: &String| {
             let own = (0..self.schema.sensor_labels.len()).map(Label::OfSensor);
             let all = own.chain((0..self.schema.depot_labels.len()).map(Label::OfDepot));
             all.chain([Label::Sensor, Label::Depot])
                 .find(|&it| !name.is_empty() && self.schema.name(it).eq_ignore_ascii_case(name))
         };
-        let wanted: Option<Vec<_>> = labels.iter().map(|(name, text)| Some((label_named(name)?, text))).collect();
+        let wanted: Option<Vec<_>> = labels.iter().map(|(name, texts)| Some((label_named(name)?, texts))).collect();
         move |depot, sensor| {
-            let has = |&(label, text): &(Label, &String)| {
-                self.label(&self.depots[depot as usize], sensor.into(), label) == text
+            let has = |&(label, texts): &(Label, &BTreeSet<String>)| {
+                texts.contains(self.label(&self.depots[depot as usize], sensor.into(), label))
             };
             wanted.as_ref().is_some_and(|all| all.iter().all(has))
         }

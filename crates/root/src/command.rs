@@ -253,7 +253,7 @@ pub enum Outcome {
     },
     /// That of the first excursion that was named.
     Acknowledged(Acknowledgement),
-    /// Its token has been revoked since the request began.
+    /// Its token has ended or been revoked since the request began.
     Unauthorized,
     /// Another change has been made since it was tried out.
     Overtaken,

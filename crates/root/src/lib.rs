@@ -57,7 +57,7 @@ pub use self::state::catch_up::Reached;
 pub use self::state::clock::ClockVerdict;
 pub use self::state::derived::presence::Presence;
 pub use self::state::excursions::{
-    Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Maintenance, MaintenanceWindow, OwedPage, Pages,
+    Acknowledgement, Excursion, ExcursionId, ExcursionRecord, MOST_WINDOWS, Maintenance, MaintenanceWindow, OwedPage, Pages,
     RuleCaption,
 };
 pub use self::state::last_reports::LastReport;

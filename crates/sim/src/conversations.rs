@@ -108,7 +108,7 @@ fn folder() -> PathBuf {
 /// The simulation has no certificates, and asks depots no questions.
 fn unsimulated() -> [Sent; 4] {
     let (id, question) = (11, Question::History { sensor: 12, from: 13, to: 14, points: 15 });
-    let only = tiertrack_protocol::Selector([("customer".into(), "acme".into())].into());
+    let only = tiertrack_protocol::Selector::from_iter([("customer", "acme")]);
     let share = tiertrack_protocol::share::Share { only, others: vec![("d1".into(), 16..17)] };
     let mandate = Some(tiertrack_protocol::warrant::Mandate { time: 30, signature: Default::default() });
     let sample = Sample { sensor: 16, time: 17, least: 18, greatest: 19 };

@@ -3,7 +3,7 @@
 
 import { isDepot, token } from "./api.js";
 import { connectToDepot, depot } from "./depot.js";
-import { clock, duration } from "./format.js";
+import { clock, duration, selector } from "./format.js";
 import { connect, link, repeat } from "./live.js";
 import { queryDrafts } from "./query-draft.js";
 import { claimAddress, href, route, scrollForNew, takeToken } from "./route.js";
@@ -57,7 +57,7 @@ function App() {
     </header>
     <div class="banners">${isLost && html`<${Lost} />`}${isReady && html`<${Unsaved} />`}</div>
     <main class=${isLost ? "lost" : ""}>
-      ${isReady && !store.seesAll && html`<p class="dim only">Only sensors with ${Object.entries(store.caller.only).map((it) => it.join("=")).join(", ")}</p>`}
+      ${isReady && !store.seesAll && html`<p class="dim only">Only sensors with ${selector(store.caller.only)}</p>`}
       ${isReady ? html`<${View} at=${at} />` : html`<p class="empty">Connecting… ${link.trouble}</p>`}
     </main>
   `;

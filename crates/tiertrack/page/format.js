@@ -61,3 +61,9 @@ export function limits({ above, below }) {
   const sides = [above != null && `above ${number(above)}`, below != null && `below ${number(below)}`];
   return sides.filter(Boolean).join(" or ");
 }
+
+/**
+ * The labels that choose a token's or a maintenance's sensors.
+ * @param {Record<string, string | string[]>} labels
+ */
+export const selector = (labels) => Object.entries(labels).map(([name, texts]) => `${name}=${[texts].flat().join(" or ")}`).join(", ");

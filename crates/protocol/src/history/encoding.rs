@@ -75,3 +75,29 @@ impl Entry {
         Some(entry)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Role, Selector, Token};
+
+    fn entry_of(token: &Token) -> Entry {
+        let act = Act::create_token("ann".into(), token.clone());
+        Entry { version: 1, time: 2, who: "admin".into(), branch: 3, act, rests_on_edition: false }
+    }
+
+    #[test]
+    fn a_token_that_release_0_5_knows_keeps_its_bytes_and_any_other_is_passed_over() {
+        let plain = Token { only: Selector::from_iter([("depot", "a")]), ..Token::new([7; 32], Role::View) };
+        let stored = [&b"\x01\x04\x05admin\x03\x06\x03ann"[..], &[7; 32], b"\x01\x00\x01\x05depot\x01a"].concat();
+        assert_eq!(entry_of(&plain).to_bytes(), stored);
+
+        let several = Token { only: Selector::from_iter([("depot", "a"), ("depot", "b")]), ..plain.clone() };
+        for made in [Token { ends_at: Some(9), ..plain }, several] {
+            let bytes = entry_of(&made).to_bytes();
+            assert!(matches!(postcard::from_bytes::<Entry>(&bytes).unwrap().act, Act::RevokeAgain(_)));
+            let Act::Grant { token, ends_at, .. } = Entry::from_bytes(&bytes).unwrap().act else { panic!("{made:?}") };
+            assert_eq!(token.until(ends_at), made);
+        }
+    }
+}

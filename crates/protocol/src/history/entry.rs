@@ -12,7 +12,7 @@ use tiertrack_query::{
 
 use crate::maintenance::Maintenance;
 use crate::notes::DepotNote;
-use crate::{CoveredRelease, Token, TokenHash};
+use crate::{CoveredRelease, Role, Selector, Token, TokenHash};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
@@ -54,10 +54,10 @@ pub enum Act {
     DeleteRule {
         name: String,
     },
-    /// It has only the token's hash.
+    /// It has only the token's hash. [`Act::create_token`] makes it.
     CreateToken {
         name: String,
-        token: Token,
+        token: StoredToken,
     },
     RevokeToken {
         name: String,
@@ -134,6 +134,34 @@ pub enum Act {
     },
     /// The roots go on without their vault. So whoever has this entry can show that a vault which lacks it is not whole.
     Unshipped,
+    /// A token that release 0.5.0 would take for more, or less, than it is. That release passes over it.
+    Grant {
+        name: String,
+        token: StoredToken,
+        ends_at: Option<Time>,
+    },
+}
+
+/// The fields that a [`Token`] has had since entries were first written.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredToken {
+    hash: TokenHash,
+    role: Role,
+    name: Option<String>,
+    #[serde(default)]
+    only: Selector,
+}
+
+impl StoredToken {
+    /// With its end, which this cannot hold.
+    pub fn of(Token { hash, role, name, only, ends_at }: Token) -> (StoredToken, Option<Time>) {
+        (StoredToken { hash, role, name, only }, ends_at)
+    }
+
+    pub fn until(self, ends_at: Option<Time>) -> Token {
+        let StoredToken { hash, role, name, only } = self;
+        Token { hash, role, name, only, ends_at }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,8 +176,8 @@ pub struct Beginning {
     pub catalog: Catalog,
     /// When each version of the fleet was applied, as far as that is known.
     pub fleets: BTreeMap<Version, Time>,
-    /// Each with its name, and when it was made.
-    pub tokens: Vec<(String, Token, Time)>,
+    /// Each with its name, and when it was made. None ends: they are a founder's, or an earlier release's.
+    pub tokens: Vec<(String, StoredToken, Time)>,
     pub revocations: Revocations,
 }
 
@@ -180,6 +208,13 @@ impl Revocations {
 }
 
 impl Act {
+    pub fn create_token(name: String, token: Token) -> Act {
+        match StoredToken::of(token) {
+            (token, None) if token.only.0.values().all(|texts| texts.len() == 1) => Act::CreateToken { name, token },
+            (token, ends_at) => Act::Grant { name, token, ends_at },
+        }
+    }
+
     /// Whether nothing that hubs and depots are told rests on it.
     pub fn can_wait(&self) -> bool {
         matches!(self, Act::Acknowledged { .. } | Act::DepotNote { .. } | Act::FleetShown { .. } | Act::Paged { .. })

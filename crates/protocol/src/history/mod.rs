@@ -11,7 +11,7 @@ use std::sync::Arc;
 use ring::digest::{Context, SHA256};
 use serde::{Deserialize, Serialize};
 
-pub use self::entry::{Act, Beginning, Entry, KeyHolder, Revocations, as_json};
+pub use self::entry::{Act, Beginning, Entry, KeyHolder, Revocations, StoredToken, as_json};
 pub use crate::signing::Hash;
 use crate::signing::{Purpose, Signature};
 

@@ -88,8 +88,8 @@ fn own_rows(only: &Selector, query: &Query) -> Option<Vec<usize>> {
     let column = |name: &str| {
         query.columns.iter().position(|it| it.eq_ignore_ascii_case(name)).filter(|_| query.ranking.is_none())
     };
-    let wanted = only.0.iter().map(|(name, text)| Some((column(name)?, text))).collect::<Option<Vec<_>>>()?;
-    let is_own = |&row: &usize| wanted.iter().all(|&(column, text)| query.groups[row][column] == *text);
+    let wanted = only.0.iter().map(|(name, texts)| Some((column(name)?, texts))).collect::<Option<Vec<_>>>()?;
+    let is_own = |&row: &usize| wanted.iter().all(|&(column, texts)| texts.contains(&query.groups[row][column]));
     Some(Vec::from_iter((0..query.groups.len()).filter(is_own))).filter(|rows| !rows.is_empty())
 }
 

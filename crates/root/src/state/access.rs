@@ -11,10 +11,10 @@ use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::Revocations;
 use tiertrack_protocol::{Role, Token, TokenHash};
 
-/// Years of changes at any human rate. Acknowledgements do not count towards it, since a lesser token makes them.
+/// Years of changes at any human rate. Acknowledgements and maintenance do not count towards it, since a lesser token makes them.
 const AUDIT_ENTRIES: usize = 100_000;
-/// The room for acknowledgements: over 100,000 with a sentence each.
-const ACKNOWLEDGEMENT_BYTES: usize = 32 << 20;
+/// The room for those: over 100,000 with a sentence each.
+const STAFF_BYTES: usize = 32 << 20;
 /// What an entry takes beside its text.
 const ENTRY_BYTES: usize = 100;
 
@@ -66,8 +66,8 @@ impl Access {
 
     /// A depot with no token takes itself for retired.
     pub(super) fn keep_an_administrator(&mut self, time: Time) {
-        if self.tokens.values().all(|entry| entry.token.role != Role::Admin) {
-            tracing::error!("every administrator's token has been revoked; restore again, with --new-admin-token");
+        if self.tokens.values().all(|entry| !entry.token.administers_for_good()) {
+            tracing::error!("every administrator's token that does not end has been revoked; restore again, with --new-admin-token");
             self.add_token("(nobody)".to_owned(), Token::new([0; 32], Role::Admin), time);
         }
     }
@@ -82,28 +82,28 @@ impl Access {
 
     /// Call after a command that has recorded something.
     pub(super) fn trim_audit(&mut self) {
-        if self.audit.back().is_some_and(is_acknowledgement) {
-            self.bound_acknowledgements();
+        if self.audit.back().is_some_and(is_of_staff) {
+            self.bound_staff_entries();
         } else {
-            let changes = self.audit.iter().filter(|it| !is_acknowledgement(it)).count();
+            let changes = self.audit.iter().filter(|it| !is_of_staff(it)).count();
             let mut excess = 0..changes.saturating_sub(AUDIT_ENTRIES);
-            self.audit.retain(|entry| is_acknowledgement(entry) || excess.next().is_none());
+            self.audit.retain(|entry| is_of_staff(entry) || excess.next().is_none());
         }
     }
 
     /// Drops the oldest of whoever takes the most room, so that no token can push out what another did.
-    fn bound_acknowledgements(&mut self) {
+    fn bound_staff_entries(&mut self) {
         let size = |entry: &AuditEntry| ENTRY_BYTES + entry.what.len();
-        let all = || self.audit.iter().filter(|it| is_acknowledgement(it));
-        if all().map(size).sum::<usize>() <= ACKNOWLEDGEMENT_BYTES {
+        let all = || self.audit.iter().filter(|it| is_of_staff(it));
+        if all().map(size).sum::<usize>() <= STAFF_BYTES {
             return;
         }
         let mut held = BTreeMap::<&str, usize>::new();
         all().for_each(|entry| *held.entry(&entry.who).or_default() += size(entry));
         let mut excess =
-            over_fair_shares(held.into_iter().map(|(who, bytes)| (who.to_owned(), bytes)), ACKNOWLEDGEMENT_BYTES);
+            over_fair_shares(held.into_iter().map(|(who, bytes)| (who.to_owned(), bytes)), STAFF_BYTES);
         self.audit.retain(|entry| match excess.get_mut(&entry.who) {
-            Some(excess @ 1..) if is_acknowledgement(entry) => {
+            Some(excess @ 1..) if is_of_staff(entry) => {
                 *excess = excess.saturating_sub(size(entry));
                 false
             }
@@ -112,12 +112,13 @@ impl Access {
     }
 }
 
-fn is_acknowledgement(entry: &AuditEntry) -> bool {
-    entry.what.starts_with("acknowledged ")
+/// Whether it is of a kind that a site's staff can make.
+fn is_of_staff(entry: &AuditEntry) -> bool {
+    ["acknowledged ", "added maintenance ", "ended maintenance "].iter().any(|kind| entry.what.starts_with(kind))
 }
 
 impl State {
-    /// A token, and its name.
+    /// A token, and its name. It may have [ended](Token::ended_by).
     pub fn authorize(&self, hash: &TokenHash) -> Option<(&str, &Token)> {
         self.tokens().find(|(_, entry)| entry.token.hash == *hash).map(|(name, entry)| (name, &entry.token))
     }

@@ -3,7 +3,7 @@
 //! Each becomes an entry of the catalog's history, which restored roots make again. None of them voids a report:
 //! [`super::revisions`] takes each to the hubs that it touches. A depot that is away picks it up with its next welcome.
 
-use tiertrack_protocol::Role;
+use tiertrack_protocol::{Role, Token};
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::{Act, Entry};
 use tiertrack_protocol::notes::GivenNote;
@@ -166,11 +166,11 @@ impl State {
                 if !token.only.is_all() && !matches!(token.role, Role::View | Role::Acknowledge) {
                     return refuse("only a token that views or acknowledges can be limited to some sensors".into());
                 }
-                Act::CreateToken { name, token }
+                Act::create_token(name, token)
             }
             Change::RevokeToken { name } => {
-                if !self.tokens().any(|(other, entry)| other != name && entry.token.role == Role::Admin) {
-                    return refuse(format!("{name} is the last token that can administer; create another first"));
+                if !self.tokens().any(|(other, entry)| other != name && entry.token.administers_for_good()) {
+                    return refuse(format!("{name} is the last token that can administer and does not end; create another first"));
                 }
                 Act::RevokeToken { hash: self.access.tokens().get(&name).ok_or(Outcome::NotFound)?.token.hash, name }
             }
@@ -246,13 +246,8 @@ impl State {
             }
             Act::DeleteQuery { name } => format!("deleted query {name}"),
             Act::DeleteRule { name } => format!("deleted rule {name}"),
-            Act::CreateToken { name, token } => {
-                if !self.access.revoked_tokens.contains(&token.hash) {
-                    self.access.add_token(name.clone(), token.clone(), *time);
-                }
-                let only = if token.only.is_all() { String::new() } else { format!(", only for {}", token.only) };
-                format!("created token {name} with role {:?}{only}", token.role)
-            }
+            Act::CreateToken { name, token } => self.enact_token(name, token.clone().until(None), *time),
+            Act::Grant { name, token, ends_at } => self.enact_token(name, token.clone().until(*ends_at), *time),
             Act::RevokeToken { name, .. } => format!("revoked token {name}"),
             Act::RevokeCertificate { serial } => format!("revoked certificate {serial}"),
             Act::RevokeAgain(_) => {
@@ -262,6 +257,16 @@ impl State {
         };
         self.access.keep_an_administrator(*time);
         (what, Outcome::Done)
+    }
+
+    fn enact_token(&mut self, name: &str, token: Token, time: Time) -> String {
+        let only = if token.only.is_all() { String::new() } else { format!(", only for {}", token.only) };
+        let until = token.ends_at.map(|end| format!(", until {end}")).unwrap_or_default();
+        let what = format!("created token {name} with role {:?}{only}{until}", token.role);
+        if !self.access.revoked_tokens.contains(&token.hash) {
+            self.access.add_token(name.into(), token, time);
+        }
+        what
     }
 
     /// Brings the rest of the state, and the hubs, into line with a change.

@@ -46,6 +46,7 @@ use tiertrack_query::{
 pub(super) use self::earlier_entries::RecalledPages;
 use self::merging::BySensor;
 use self::owed::AlertHistory;
+pub use self::maintenance::MOST_WINDOWS;
 pub use self::owed::{OwedPage, Pages};
 pub(super) use self::recalled::RecalledNotes;
 use self::suspended::Suspended;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tiertrack_protocol::history::{Act, Beginning, Entry, History};
+use tiertrack_protocol::history::{Act, Beginning, Entry, History, StoredToken};
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::{Role, Token, TokenHash, Tuning};
 use tiertrack_query::{Catalog, HubId, Time};
@@ -93,7 +93,7 @@ impl State {
         let beginning = Beginning {
             catalog: Catalog::clone(&self.catalog),
             fleets: self.timeline.fleets.clone(),
-            tokens: self.tokens().map(|(name, it)| (name.to_owned(), it.token.clone(), it.created_at)).collect(),
+            tokens: self.tokens().map(|(name, it)| (name.to_owned(), StoredToken::of(it.token.clone()).0, it.created_at)).collect(),
             revocations: self.revocations(),
         };
         self.history = HistoryRecord::default().into();
@@ -130,7 +130,7 @@ impl State {
         self.vault.note_restore();
         self.vault.note_use();
         let Beginning { mut catalog, fleets, tokens, revocations } = *beginning;
-        tokens.into_iter().for_each(|(name, token, time)| self.access.add_token(name, token, time));
+        tokens.into_iter().for_each(|(name, token, time)| self.access.add_token(name, token.until(None), time));
         self.recall_joins(&revocations.joins);
         self.access.revoke(revocations);
         if self.is_as_release_0_5 {

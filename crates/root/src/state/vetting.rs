@@ -20,7 +20,8 @@ const ALWAYS_COMPILED: usize = 1;
 impl State {
     /// Why a [`Command::Vetted`] is not to be made after all. A token's role never changes, and was checked with its request.
     pub(super) fn objection(&self, token: &TokenHash, tried_on: Option<Version>) -> Option<Outcome> {
-        if self.authorize(token).is_none() {
+        let time = self.recorded_time().unwrap_or(0);
+        if self.authorize(token).is_none_or(|(_, token)| token.ended_by(time).is_some()) {
             return Some(Outcome::Unauthorized);
         }
         tried_on.filter(|&version| version != self.catalog.version).map(|_| Outcome::Overtaken)
@@ -217,6 +218,18 @@ mod tests {
             assert_eq!(state.apply(vetted([1; 32], None, command.clone())).outcome, Outcome::Unauthorized);
             assert_eq!(state.apply(vetted([2; 32], None, command)).outcome, Outcome::Done);
         }
+    }
+
+    #[test]
+    fn a_token_that_ends_while_its_request_is_open_changes_nothing_and_is_no_last_administrator() {
+        let mut state = founded(1);
+        let token = Token { ends_at: Some(T + 5000), ..Token::new([1; 32], Role::Admin) };
+        state.apply(admin(Change::CreateToken { name: "temp".into(), token }));
+        let revoke = |name: &str| vetted([1; 32], None, admin(Change::RevokeToken { name: name.into() }));
+        state.apply(Command::SetTime(T + 4999));
+        assert!(matches!(state.apply(revoke("admin")).outcome, Outcome::Refused(_)));
+        state.apply(Command::SetTime(T + 5000));
+        assert_eq!(state.apply(revoke("temp")).outcome, Outcome::Unauthorized);
     }
 
     #[test]

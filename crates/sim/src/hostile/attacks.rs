@@ -292,7 +292,7 @@ fn a_hub_cannot_add_to_the_catalogs_history_nor_hold_up_changes() {
     world.run_for(20_000).and_then(|()| world.act(Action::Kill { node })).unwrap();
     let forged = world.histories.at_hubs.get_mut(&0).unwrap();
     let (honest, signature) = (forged.head(), forged.blocks()[0].signature.clone());
-    let act = Act::CreateToken { name: "thief".into(), token: Token::new([6; 32], Role::Admin) };
+    let act = Act::create_token("thief".into(), Token::new([6; 32], Role::Admin));
     forged.append(&Entry { version: 0, time: EPOCH, who: "admin".into(), branch: 0, act, rests_on_edition: false });
     let block = Block { signature, ..forged.blocks()[honest.blocks].clone() };
     forged.truncate(honest.blocks);

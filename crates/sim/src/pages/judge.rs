@@ -4,7 +4,7 @@
 //! "A maintenance holds pages only for its own span of time, and for sensors that have its labels then. A note that was made while a page
 //! was held does not stop that page." "Pages for those sensors are held until `to`, and sent then for what is still open."
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use tiertrack_protocol::maintenance::{Maintenance, MaintenanceWindow};
@@ -92,10 +92,10 @@ impl Judge {
         let has_begun = |added: Version| self.versions.get(&added).is_none_or(|&at| at <= time);
         let so_far = places.filter(|(_, it)| it.id == own && it.added <= last && it.added.is_some_and(has_begun));
         let Some((at, sensor)) = so_far.max_by_key(|it| it.1.added) else { return false };
-        let has_label = |(name, text): (&String, &String)| match name.as_str() {
-            "depot" => *text == Node::Depot(at).to_string(),
-            "sensor" => *text == sensor.name,
-            _ => text == sensor.labels.kind,
+        let has_label = |(name, texts): (&String, &BTreeSet<String>)| match name.as_str() {
+            "depot" => texts.contains(&Node::Depot(at).to_string()),
+            "sensor" => texts.contains(&sensor.name),
+            _ => texts.contains(sensor.labels.kind),
         };
         self.in_force(state).any(|(window, ended_at)| {
             (window.from..ended_at.unwrap_or(window.to)).contains(&time) && window.labels.0.iter().all(has_label)

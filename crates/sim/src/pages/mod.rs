@@ -94,7 +94,7 @@ impl World {
         let depot = Node::Depot(depot).to_string();
         let labels = [("kind", sensor.labels.kind), ("depot", &depot), ("sensor", &sensor.name)];
         let labels = pick(rng, &[&labels[..0], &labels[..1], &labels[..1], &labels[1..2], &labels[..2], &labels[2..]]);
-        let labels = Selector(labels.iter().map(|&(name, text)| (name.into(), text.into())).collect());
+        let labels = Selector::from_iter(labels.iter().copied());
         let from = time + pick(rng, &[0, 0, 5000, 30_000]);
         let (id, to) = (format!("{:x}", rng.u64(..)), from + pick(rng, &[2000, 15_000, 60_000]));
         let window = MaintenanceWindow { id, labels, from, to, note: "seals".into(), by: OPERATOR.into(), at: time };

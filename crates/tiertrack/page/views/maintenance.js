@@ -1,11 +1,11 @@
 // Maintenance windows, and the excursions whose pages they hold.
 
-import { moment } from "../format.js";
+import { moment, selector } from "../format.js";
 import { store } from "../store.js";
 import { html } from "../vendor/htm-preact.js";
 import { Badge, Card } from "./parts.js";
 
-/** @typedef {{id: string, labels: Record<string, string>, from: number, to: number, note: string, by: string}} Window */
+/** @typedef {{id: string, labels: Record<string, string | string[]>, from: number, to: number, note: string, by: string}} Window */
 
 /** @param {Window} it */
 const hasBegun = (it) => it.from <= (store.time ?? 0);
@@ -15,7 +15,7 @@ export function Maintenance() {
   /** @param {Window} it */
   const line = (it) => html`
     <li key=${it.id}>
-      <b>${Object.entries(it.labels).map((label) => label.join("=")).join(", ") || "Every sensor"}</b>${" "}
+      <b>${selector(it.labels) || "Every sensor"}</b>${" "}
       <small>${!hasBegun(it) && `from ${moment(it.from)} `}until ${moment(it.to)} UTC, by ${it.by}</small> <span>${it.note}</span>
       ${unmatched?.includes(it.id) && html`<${Badge} tone="warn">no sensor has these labels<//>`}
     </li>

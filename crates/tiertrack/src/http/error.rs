@@ -38,6 +38,12 @@ impl ApiError {
         )
     }
 
+    /// Refuses a token that has ended by `time`.
+    pub fn unless_ended(token: &tiertrack_protocol::Token, time: tiertrack_query::Time) -> Result<(), Self> {
+        let why = |end| format!("that token ended at {}; ask for a new one", crate::utc::rfc3339(end));
+        token.ended_by(time).map_or(Ok(()), |end| Err(Self::new(StatusCode::UNAUTHORIZED, why(end))))
+    }
+
     /// The token is valid, but not for this.
     pub fn forbidden(message: impl Display) -> Self {
         Self::new(StatusCode::FORBIDDEN, message)

@@ -57,4 +57,5 @@ mod slow_and_faulty_sensors;
 mod thieves;
 mod tls;
 mod tokens_at_depots;
+mod tokens_of_staff;
 mod up;

@@ -137,7 +137,7 @@ fn no_route_of_a_root_or_a_depot_shows_anything_of_another_customer() {
     #[rustfmt::skip]
     let (at_both, at_root) = (
         ["get excursions", "get excursions/counts", "post excursions/acknowledge", "post excursions/{id}/acknowledge", "get history", "get latest", "get sensors", "get whoami"],
-        ["get alarms", "get answers", "get answers/stream", "get maintenance", "get queries", "get sources", "get trend", "get units"],
+        ["get alarms", "get answers", "get answers/stream", "get maintenance", "post maintenance", "delete maintenance/{id}", "get queries", "get sources", "get trend", "get units"],
     );
     let and = |more: &[&str]| BTreeSet::from_iter(at_both.iter().chain(more).map(|it| it.to_string()));
     assert_eq!(walk(&network, "r1", &token), and(&at_root));

@@ -13,7 +13,7 @@ use crate::state::timeline::Timeline;
 use crate::{Outcome, State};
 
 /// Those that have ended make room first.
-const MOST_WINDOWS: usize = 1000;
+pub const MOST_WINDOWS: usize = 1000;
 /// After its end. A depot that was cut off may bring excursions that lie within it.
 const KEPT_FOR: Millis = 30 * 86_400_000;
 

@@ -46,7 +46,7 @@ fn change(state: &mut State, second: Time, change: Change) {
 }
 
 fn window(Range { start, end }: Range<Time>) -> Change {
-    let (id, labels) = (format!("{start}-{end}"), Selector([("kind".into(), "spare".into())].into()));
+    let (id, labels) = (format!("{start}-{end}"), Selector::from_iter([("kind", "spare")]));
     let window = MaintenanceWindow { id, labels, from: at(start), to: at(end), note: "x".into(), by: "".into(), at: 0 };
     Change::Maintain(Maintenance::Add(window.into()))
 }
@@ -215,7 +215,7 @@ fn a_run_that_a_logger_brings_from_its_last_depot_is_excused_only_by_a_maintenan
     for (depot, is_owed) in [("d", false), ("other", true)] {
         let (mut state, mut moved, mut add) = (founded(), fleet("spare"), window(5..200));
         let Change::Maintain(Maintenance::Add(window)) = &mut add else { unreachable!() };
-        (window.labels, moved.sensors[0].depot) = (Selector([("depot".into(), depot.into())].into()), "other".into());
+        (window.labels, moved.sensors[0].depot) = (Selector::from_iter([("depot", depot)]), "other".into());
         change(&mut state, 5, add);
         change(&mut state, 50, Change::ApplyFleet(moved.into()));
         report(&mut state, 1, 60, &[event(60, Stage::Found { start: at(20), end: RunEnd::At(at(40)) })]);
@@ -348,7 +348,7 @@ fn a_run_that_a_relabel_cut_stays_its_first_owners_once_its_rule_has_gone() {
     change(&mut state, 30, Change::ApplyFleet(fleet("vaccines").into()));
     [40, 50, 60].into_iter().for_each(|second| put(&mut state, second));
     let (all, (id, _)) = (state.excursions_with_owners(), state.excursions.newest_first(None, false).next().unwrap());
-    let sees = |kind: &str| all.parts(&Selector([("kind".into(), kind.into())].into()))(id).map(|it| it.is_whole);
+    let sees = |kind: &str| all.parts(&Selector::from_iter([("kind", kind)]))(id).map(|it| it.is_whole);
     assert!(state.catalog.rules.get(id.rule).is_none());
     assert_eq!(["spare", "vaccines"].map(sees), [Some(true), None]);
 }

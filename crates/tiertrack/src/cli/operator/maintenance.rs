@@ -7,7 +7,7 @@ use serde_json::{Value, json, to_value};
 use tiertrack_query::Time;
 
 use super::text::table;
-use super::{Output, escape, label, selector};
+use super::{Output, escape, label};
 use crate::daemon::root::api::maintenance::{AddedWindow, NewWindow, WindowList};
 use crate::utc::{self, rfc3339};
 
@@ -25,7 +25,7 @@ pub struct Args {
 enum Change {
     /// Hold the pages of the sensors that have all these labels. What is still open at the end pages then.
     Add {
-        /// Such as unit=freezer-3, or depot=leeds.
+        /// Such as unit=freezer-3, or depot=leeds. Of a label that is repeated, any text will do.
         #[arg(required = true, value_name = "LABEL=TEXT", value_parser = label)]
         labels: Vec<(String, String)>,
         /// When it begins, if not now: 2027-01-04, 2027-01-04T09:30:00Z, or Unix milliseconds.
@@ -60,9 +60,9 @@ pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
         Some(Change::Add { labels, from, to, length, note }) => {
             let length = length.unwrap_or_default().as_millis().try_into()?;
             // Windows go by the network's time, whatever this machine's clock says.
-            let time = client.get("/api/v1/status")?["time"].as_i64().context("the root did not tell its time")?;
+            let time = client.get("/api/v1/whoami")?["time"].as_i64().context("the root did not tell its time")?;
             let to = to.unwrap_or(from.unwrap_or(time).saturating_add(length));
-            let asked = to_value(NewWindow { labels: selector(labels)?, from, to, note })?;
+            let asked = to_value(NewWindow { labels: labels.into_iter().collect(), from, to, note })?;
             output.print(client.post(PATH, &asked)?, |AddedWindow { window, warnings }| {
                 warnings.iter().for_each(|it| eprintln!("warning: {it}"));
                 format!("Pages for {} are held until {}, as {}.\n", window.labels, rfc3339(window.to), window.id)

@@ -135,9 +135,3 @@ fn label(text: &str) -> Result<(String, String), &'static str> {
     let (name, text) = text.split_once('=').ok_or("write it as LABEL=TEXT")?;
     Ok((name.trim().into(), text.trim().into()))
 }
-
-fn selector(labels: Vec<(String, String)>) -> anyhow::Result<tiertrack_protocol::Selector> {
-    let (given, selector) = (labels.len(), tiertrack_protocol::Selector(labels.into_iter().collect()));
-    anyhow::ensure!(selector.0.len() == given, "a sensor must have all of the labels, so give each one once");
-    Ok(selector)
-}

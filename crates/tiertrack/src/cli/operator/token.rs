@@ -5,8 +5,9 @@ use clap::{Subcommand, ValueEnum};
 use serde_json::{from_value, to_value};
 use tiertrack_protocol::Role;
 
-use super::{ClientArgs, label, selector};
+use super::{ClientArgs, label};
 use crate::daemon::root::api::access::{NewToken, Secret, TokenList};
+use crate::utc::rfc3339;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -19,9 +20,12 @@ pub enum Command {
         /// The depot that a `send` token is good at.
         #[arg(long, required_if_eq("role", "send"))]
         depot: Option<String>,
-        /// Let it see only the sensors that have this label. If repeated, they must have all.
+        /// Let it see only the sensors that have this label. They must have every label that is named, with any of the texts that it is given.
         #[arg(long, value_name = "LABEL=TEXT", value_parser = label)]
         only: Vec<(String, String)>,
+        /// How long it lasts, such as 12h or 90d. By default, until it is revoked.
+        #[arg(long, value_name = "DURATION")]
+        expires: Option<String>,
         #[command(flatten)]
         client: ClientArgs,
     },
@@ -48,7 +52,7 @@ pub enum RoleName {
     Send,
     /// Read answers, queries, status and depots' logs.
     View,
-    /// Read, and acknowledge excursions.
+    /// Read, and acknowledge excursions. With --only, also add and end maintenance of those sensors.
     Acknowledge,
     /// Do anything.
     Admin,
@@ -56,7 +60,7 @@ pub enum RoleName {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Create { name, role, depot, only, client } => {
+        Command::Create { name, role, depot, only, expires, client } => {
             let role = match (role, depot) {
                 (RoleName::Send, Some(depot)) => Role::Send(depot),
                 (RoleName::View, None) => Role::View,
@@ -64,7 +68,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 (RoleName::Admin, None) => Role::Admin,
                 _ => bail!("--depot goes with --role send, and with no other"),
             };
-            let asked = to_value(NewToken { name, role, only: selector(only)? })?;
+            let asked = to_value(NewToken { name, role, only: only.into_iter().collect(), expires })?;
             let Secret { token, warnings } = from_value(client.connect()?.post("/api/v1/tokens", &asked)?)?;
             warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
             println!("{token}");
@@ -81,7 +85,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                     Role::Admin => "admin".into(),
                 };
                 let only = if token.only.is_all() { String::new() } else { format!(", only {}", token.only) };
-                println!("{:width$}  {role}{only}", token.name);
+                let until = token.ends_at.map(|end| format!(", until {}", rfc3339(end))).unwrap_or_default();
+                println!("{:width$}  {role}{only}{until}", token.name);
             }
         }
         Command::Revoke { name, client } => {

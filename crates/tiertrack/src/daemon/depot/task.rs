@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use tiertrack_depot::{
-    Depot, FOLLOW_EVERY, IntakeError, LastReading, Listing, LocalExcursions, Malformed, NoteError, Status,
+    Depot, FOLLOW_EVERY, IntakeError, LastReading, Listing, LocalExcursions, Malformed, NoteError, Status, TokenClock,
 };
 use tiertrack_intake::vocabulary::Vocabulary;
 use tiertrack_intake::{Delivery, Intake, Taken};
@@ -58,6 +58,7 @@ pub struct DepotTask {
     witness: Witness,
     intake: Intake,
     excursions: LocalExcursions,
+    token_clock: TokenClock,
     folder: Folder,
     /// The log time of the log's end when a write last failed. The disk works again once the log has grown.
     failed_at: Option<Option<Time>>,
@@ -77,6 +78,8 @@ struct Shown {
     clock: AtomicI64,
     /// The same of [`Depot::date`].
     date: AtomicI64,
+    /// The same of the [`TokenClock`].
+    token_clock: AtomicI64,
     /// [`Depot::awaits_broker_to`], or zero.
     awaits_broker_to: AtomicI64,
 }
@@ -105,6 +108,7 @@ impl DepotTask {
     ) -> io::Result<(DepotTask, Handle)> {
         let mut folder = Folder(data.into());
         let excursions = LocalExcursions::open(name, &mut folder)?;
+        let token_clock = TokenClock::open(&folder, clock::now().mono)?;
         let unreported = Unreported::find(data)?;
         depot.inherit_rejections(unreported.reasons);
         let (sender, calls) = mpsc::channel(QUEUE);
@@ -125,6 +129,7 @@ impl DepotTask {
             witness,
             intake,
             excursions,
+            token_clock,
             folder,
             failed_at: None,
         };
@@ -147,6 +152,7 @@ impl DepotTask {
                 () = &mut warm_up, if !warm => self.shown.warm.store(true, Relaxed),
                 () = &mut scrub_rest, if warm => scrub_rest.set(tokio::time::sleep(self.scrub())),
                 () = &mut list_rest => {
+                    self.save_token_clock();
                     list_rest.set(tokio::time::sleep(self.list_excursions()));
                     links.apply(self.depot.step(clock::now(), tiertrack_protocol::Event::Tick));
                 }
@@ -182,6 +188,13 @@ impl DepotTask {
         if has_more { Duration::ZERO } else { FOLLOW_EVERY.to_std() }
     }
 
+    fn save_token_clock(&mut self) {
+        let tokens = self.depot.config().map_or(&[][..], |config| &config.tokens);
+        if let Err(error) = self.token_clock.save_if_due(tokens, clock::now().mono, &mut self.folder) {
+            self.note_failure(&error, "cannot save the time that tokens end by");
+        }
+    }
+
     fn show_listing(&self) {
         let is_news = |new: &&Listing| self.shown.listing.borrow().as_ref().is_none_or(|old| !old.is_same(new));
         if let Some(new) = self.excursions.listing().filter(is_news) {
@@ -207,6 +220,7 @@ impl DepotTask {
         self.unreported.set(self.depot.unconfirmed_rejections());
         self.shown.clock.store(ClockOffset::new(status.log_time, now.mono).as_millis(), Relaxed);
         self.shown.date.store(ClockOffset::new(self.depot.date(now), now.mono).as_millis(), Relaxed);
+        self.shown.token_clock.store(self.token_clock.follow(&self.depot, now.mono).as_millis(), Relaxed);
         self.shown.awaits_broker_to.store(self.depot.awaits_broker_to().unwrap_or(0), Relaxed);
         let takes_readings = self.shown.warm.load(Relaxed) && self.depot.check_ready().is_ok();
         self.shown.takes_readings.store(takes_readings, Release);
@@ -255,6 +269,11 @@ impl Handle {
     /// `None` until the depot has been admitted.
     pub fn config(&self) -> Option<Arc<DepotConfig>> {
         self.shown.config.load_full()
+    }
+
+    /// The time that tokens end by.
+    pub fn token_time(&self) -> Time {
+        ClockOffset::from_millis(self.shown.token_clock.load(Relaxed)).at(clock::now().mono)
     }
 
     pub fn vocabulary(&self) -> Arc<Vocabulary> {

@@ -1,4 +1,4 @@
-//! How fast a token that may only acknowledge can add to the replicated state.
+//! How much a token that may only acknowledge can add to the replicated state, by notes and by maintenance.
 //!
 //! Each excursion that it names takes a line of the audit log, and a copy of the note in every snapshot. Each root keeps its own
 //! count, in memory.
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use tiertrack_protocol::TokenHash;
 use tiertrack_query::Time;
-use tiertrack_root::{Change, ExcursionId, Outcome};
+use tiertrack_root::{Change, ExcursionId, MOST_WINDOWS, Maintenance, MaintenanceWindow, Outcome};
 
 use super::Root;
 use super::vetting::Author;
@@ -21,6 +21,12 @@ const PERIOD: Duration = Duration::from_secs(24 * 3600);
 /// What an entry of the audit log takes, and each excursion in it.
 const ENTRY_BYTES: usize = 200;
 const ID_BYTES: usize = 80;
+/// A maintenance and its end stay in the catalog's history at every hub, so one counts as this much. That is 256 a day.
+const WINDOW_BYTES: usize = BYTES / 256;
+/// The windows that one token may have waiting or in force.
+const OWN_WINDOWS: usize = 50;
+/// Room that only administrators may use.
+const SPARE_WINDOWS: usize = MOST_WINDOWS / 10;
 
 /// For each token, when all that it has used will have come back.
 #[derive(Default)]
@@ -51,6 +57,27 @@ impl Root {
             return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, why));
         }
         self.change(who, Change::Acknowledge { ids, note, seen_at }).await
+    }
+
+    pub(super) async fn add_maintenance(&self, who: &Author, window: MaintenanceWindow) -> Result<Outcome, ApiError> {
+        let add = |window: MaintenanceWindow| self.change(who, Change::Maintain(Maintenance::Add(window.into())));
+        if who.is_admin {
+            return add(window).await;
+        }
+        let mut allowances = self.turns.acknowledgement.lock().await;
+        self.be_sure().await?;
+        let record = self.glance(|state| state.excursions()).await;
+        let others = || record.maintenance().iter().filter(|it| window.at < it.to && it.id != window.id);
+        let why = if others().filter(|it| it.by == who.name).count() >= OWN_WINDOWS {
+            format!("this token already has {OWN_WINDOWS} maintenance windows; end some")
+        } else if others().count() >= MOST_WINDOWS - SPARE_WINDOWS {
+            "there are so many maintenance windows that only an administrator can add one".into()
+        } else if !allowances.spend(who.token, WINDOW_BYTES, Instant::now()) {
+            "this token has added more maintenance in a day than a person could; wait, or use another token".into()
+        } else {
+            return add(window).await;
+        };
+        Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, why))
     }
 }
 

@@ -181,7 +181,7 @@ fn keep_revoked(
         record.tokens.extend(state.tokens().filter(|_| ends_all).map(|(_, entry)| entry.token.hash));
     }
     let revoked = record.without(&state.revocations());
-    let is_admin = |entry: &TokenEntry| entry.token.role == TokenRole::Admin;
+    let is_admin = |entry: &TokenEntry| entry.token.administers_for_good();
     ensure!(
         args.tokens.new_admin_token.is_some()
             || state.tokens().any(|(_, entry)| is_admin(entry) && !revoked.tokens.contains(&entry.token.hash)),

@@ -82,5 +82,6 @@ async fn token(parts: &mut Parts, api: &Api) -> Result<Token, ApiError> {
         return Err(IntakeError::Retired.into());
     }
     let bearer = Bearer::from_request_parts(parts, api).await?;
-    config.token(&hash_at_depot(&bearer.0)).cloned().ok_or_else(ApiError::unauthorized)
+    let token = config.token(&hash_at_depot(&bearer.0)).ok_or_else(ApiError::unauthorized)?;
+    ApiError::unless_ended(token, api.task.token_time()).map(|()| token.clone())
 }

@@ -16,8 +16,9 @@ use crate::http::ApiError;
 
 /// Show the name and role of the token that asks
 #[utoipa::path(get, path = "/api/v1/whoami", responses((status = 200, body = Caller)))]
-pub async fn whoami(Visitor { token, .. }: Visitor) -> Json<Caller> {
-    Json(Caller { name: token.name.unwrap_or_default(), role: token.role, only: token.only })
+pub async fn whoami(State(api): State<Api>, Visitor { token, .. }: Visitor) -> Json<Caller> {
+    let (ends_at, time) = (token.ends_at, api.task.token_time());
+    Json(Caller { name: token.name.unwrap_or_default(), role: token.role, only: token.only, ends_at, time })
 }
 
 #[derive(Serialize, ToSchema)]

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::{Role, Selector, Token};
+use tiertrack_query::{Millis, Time, typed_duration};
 use tiertrack_root::{Change, TokenEntry};
 use utoipa::{IntoParams, ToSchema};
 
@@ -17,6 +18,8 @@ use crate::daemon::root::vetting::Author;
 use crate::http::{ApiError, hash_token, new_token};
 
 const LONGEST_NAME: usize = 100;
+/// A hundred years.
+const LONGEST_LIFE: Millis = 36_525 * 86_400_000;
 const AUDIT_PAGE: usize = 1000;
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -28,6 +31,9 @@ pub struct NewToken {
     /// It sees only the sensors that have all of these labels. Not for `admin` or `send`.
     #[serde(default, skip_serializing_if = "Selector::is_all")]
     pub only: Selector,
+    /// How long it lasts, such as `12h` or `90d`. By default, until it is revoked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires: Option<String>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -51,6 +57,9 @@ pub struct ListedToken {
     #[serde(default, skip_serializing_if = "Selector::is_all")]
     pub only: Selector,
     pub created_at: i64,
+    /// If it ends. It is listed until it is revoked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ends_at: Option<i64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -59,12 +68,17 @@ pub(crate) struct Caller {
     pub role: Role,
     #[serde(skip_serializing_if = "Selector::is_all")]
     pub only: Selector,
+    /// If it ends.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ends_at: Option<i64>,
+    /// The time that this node judges that by.
+    pub time: i64,
 }
 
 /// The name and role of the token that asks.
 #[utoipa::path(get, path = "/api/v1/whoami", responses((status = 200, body = Caller), (status = "default", body = Refusal)))]
-pub(super) async fn whoami(ScopedViewer(viewer): ScopedViewer) -> Json<Caller> {
-    Json(Caller { name: viewer.who, role: viewer.role, only: viewer.only })
+pub(super) async fn whoami(State(root): State<Root>, ScopedViewer(viewer): ScopedViewer) -> Json<Caller> {
+    Json(Caller { name: viewer.who, role: viewer.role, only: viewer.only, ends_at: viewer.ends_at, time: root.time() })
 }
 
 /// Every token's name and role.
@@ -75,6 +89,7 @@ pub(super) async fn list_tokens(State(root): State<Root>, _: Admin) -> Json<Toke
         role: entry.token.role.clone(),
         only: entry.token.only.clone(),
         created_at: entry.created_at,
+        ends_at: entry.token.ends_at,
     };
     Json(TokenList { tokens: root.read(move |state| state.tokens().map(listed).collect()).await })
 }
@@ -87,7 +102,7 @@ pub(super) async fn create_token(
     Admin(who): Admin,
     body: Bytes,
 ) -> Result<(StatusCode, Json<Secret>), ApiError> {
-    let NewToken { name, role, only } = parse(&body)?;
+    let NewToken { name, role, only, expires } = parse(&body)?;
     let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_.@".contains(letter);
     if !(1..=LONGEST_NAME).contains(&name.len()) || !name.chars().all(is_plain) {
         return Err(ApiError::bad_request(format!("name the token with 1 to {LONGEST_NAME} letters, digits or -_.@")));
@@ -95,14 +110,25 @@ pub(super) async fn create_token(
     check_addressable(&name).map_err(ApiError::bad_request)?;
     only.check().map_err(ApiError::bad_request)?;
     // It would admit every sensor that has been given none.
-    if only.0.values().any(String::is_empty) {
+    if only.pairs().any(|(_, text)| text.is_empty()) {
         return Err(ApiError::bad_request("give each label in `only` a text"));
     }
     let (catalog, labels) = (root.glance(|state| state.shared_catalog()).await, only.clone());
     let (token, warnings) = (new_token(), blocking(move || labels.warnings(&catalog)).await);
-    root.change(&who, Change::CreateToken { name, token: Token { only, ..Token::new(hash_token(&token), role) } })
+    let ends_at = match expires {
+        Some(length) => Some(end_after(&root, &length).await?),
+        None => None,
+    };
+    root.change(&who, Change::CreateToken { name, token: Token { only, ends_at, ..Token::new(hash_token(&token), role) } })
         .await?;
     Ok((StatusCode::CREATED, Json(Secret { token, warnings })))
+}
+
+async fn end_after(root: &Root, length: &str) -> Result<Time, ApiError> {
+    let length = Millis::try_from(typed_duration(length).map_err(ApiError::bad_request)?.as_millis()).ok();
+    let length = length.filter(|it| (1000..=LONGEST_LIFE).contains(it));
+    let length = length.ok_or_else(|| ApiError::bad_request("a token can last from 1 s to 100 years"))?;
+    Ok(root.confirmed_time().await? + length)
 }
 
 /// Revoke a token.

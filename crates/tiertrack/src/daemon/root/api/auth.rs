@@ -7,7 +7,7 @@ use std::time::Instant;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use tiertrack_protocol::{Role, Selector, Token, TokenHash};
-use tiertrack_query::Catalog;
+use tiertrack_query::{Catalog, Time};
 use tiertrack_root::Scope;
 
 use crate::daemon::root::feed::Feed;
@@ -24,6 +24,7 @@ pub struct Viewer {
     pub(super) since: Instant,
     pub(super) role: Role,
     pub(super) only: Selector,
+    pub(super) ends_at: Option<Time>,
     hash: TokenHash,
 }
 
@@ -36,11 +37,13 @@ impl Viewer {
     pub(super) async fn look_up(root: &Root, sure: Sure, hash: TokenHash, since: Instant) -> Result<Self, ApiError> {
         root.know_revocations(hash).await?;
         let found = root.glance(move |state| state.authorize(&hash).map(|(who, it)| (who.to_owned(), it.clone())));
-        match found.await.ok_or_else(ApiError::unauthorized)? {
-            (_, Token { role: Role::Send(_), .. }) => {
+        let (who, token) = found.await.ok_or_else(ApiError::unauthorized)?;
+        ApiError::unless_ended(&token, root.time())?;
+        match token {
+            Token { role: Role::Send(_), .. } => {
                 Err(ApiError::forbidden("this token can only send readings to its depot"))
             }
-            (who, Token { role, only, .. }) => Ok(Self { who, sure, since, role, only, hash }),
+            Token { role, only, ends_at, .. } => Ok(Self { who, sure, since, role, only, ends_at, hash }),
         }
     }
 
@@ -81,8 +84,8 @@ impl Viewer {
         self.scan(root, make).await
     }
 
-    fn into_author(self) -> Author {
-        Author { name: self.who, is_admin: self.role == Role::Admin, token: self.hash }
+    pub(super) fn author(&self) -> Author {
+        Author { name: self.who.clone(), is_admin: self.role == Role::Admin, token: self.hash }
     }
 
     /// Waits until `at`, and asks again with the same token.
@@ -132,9 +135,25 @@ impl TryFrom<Viewer> for Admin {
 
     fn try_from(viewer: Viewer) -> Result<Self, ApiError> {
         match viewer.role {
-            Role::Admin => Ok(Self(viewer.into_author())),
+            Role::Admin => Ok(Self(viewer.author())),
             Role::Acknowledge => Err(ApiError::forbidden("this token can only view and acknowledge")),
             _ => Err(ApiError::forbidden("this token can only view")),
+        }
+    }
+}
+
+/// A request that may add and end maintenance, of the sensors that it sees.
+pub struct Maintainer(pub Viewer);
+
+impl FromRequestParts<Root> for Maintainer {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, root: &Root) -> Result<Self, ApiError> {
+        let ScopedViewer(viewer) = ScopedViewer::from_request_parts(parts, root).await?;
+        match viewer.role {
+            Role::Admin => Ok(Self(viewer)),
+            Role::Acknowledge if !viewer.only.is_all() => Ok(Self(viewer)),
+            _ => Err(ApiError::forbidden("maintenance takes an administrator's token, or one that may acknowledge and has `only`")),
         }
     }
 }
@@ -148,7 +167,7 @@ impl FromRequestParts<Root> for Responder {
     async fn from_request_parts(parts: &mut Parts, root: &Root) -> Result<Self, ApiError> {
         let ScopedViewer(viewer) = ScopedViewer::from_request_parts(parts, root).await?;
         match viewer.role {
-            Role::Admin | Role::Acknowledge => Ok(Self(viewer.only.clone(), viewer.into_author())),
+            Role::Admin | Role::Acknowledge => Ok(Self(viewer.only.clone(), viewer.author())),
             _ => Err(ApiError::forbidden("this token can only view; sign in with one that may acknowledge")),
         }
     }

@@ -11,7 +11,7 @@ use tiertrack_root::{Acknowledgement, Change, Maintenance, MaintenanceWindow};
 use utoipa::ToSchema;
 
 use super::preconditions::revision;
-use super::{Admin, Refusal, ScopedViewer, parse};
+use super::{Maintainer, Refusal, ScopedViewer, Viewer, parse};
 use crate::daemon::root::Root;
 use crate::daemon::root::handle::blocking;
 use crate::http::ApiError;
@@ -64,7 +64,7 @@ pub(super) async fn list(
     viewer.scan(&root, move || as_seen_with(&only, &catalog, maintenance)).await.map(Json)
 }
 
-/// A token sees the windows that hold any of its sensors, and the note of one that holds no other.
+/// A token sees the windows that hold any of its sensors or are within its labels, and the note of one that holds no other.
 fn as_seen_with(only: &Selector, catalog: &Catalog, windows: Vec<MaintenanceWindow>) -> WindowList {
     let (is_own, mut list) = (catalog.having(&only.0), WindowList::default());
     for mut window in windows {
@@ -73,7 +73,9 @@ fn as_seen_with(only: &Selector, catalog: &Catalog, windows: Vec<MaintenanceWind
         if holds_others {
             window.note.clear();
         }
-        if holds_own || only.is_all() {
+        if holds_own || window.labels.is_within(only) {
+            // A list of sites or customers would name the others.
+            window.labels = window.labels.as_shown_to(only, catalog);
             list.unmatched.extend((!holds_own).then(|| window.id.clone()));
             list.maintenance.push(window);
         }
@@ -81,27 +83,48 @@ fn as_seen_with(only: &Selector, catalog: &Catalog, windows: Vec<MaintenanceWind
     list
 }
 
+/// Whether all that these labels hold is a token's own: in any fleet, or else in this one.
+async fn are_own(root: &Root, viewer: &Viewer, labels: &Selector) -> Result<bool, ApiError> {
+    if labels.is_within(&viewer.only) {
+        return Ok(true);
+    }
+    let (catalog, only, labels) = (root.glance(|state| state.shared_catalog()).await, viewer.only.clone(), labels.clone());
+    let all_are = move || {
+        let (is_own, mut held) = (catalog.having(&only.0), labels.sensors(&catalog).peekable());
+        held.peek().is_some() && held.all(|(depot, no)| is_own(depot, no))
+    };
+    viewer.scan(root, all_are).await
+}
+
 /// Hold the pages of the sensors that have some labels.
 ///
 /// What is still open at `to` pages then. No excursion is changed. The same request again adds nothing.
+/// A token with `only` can hold just its own sensors, and the window gets its labels too.
 #[utoipa::path(post, path = "/api/v1/maintenance", operation_id = "add_maintenance", request_body = NewWindow,
     responses((status = 200, body = AddedWindow), (status = "default", body = Refusal)))]
 pub(super) async fn add(
     State(root): State<Root>,
-    Admin(who): Admin,
+    Maintainer(viewer): Maintainer,
     body: Bytes,
 ) -> Result<Json<AddedWindow>, ApiError> {
     let (asked, at): (NewWindow, _) = (parse(&body)?, root.time());
+    asked.labels.check().and(Acknowledgement::check_words(&asked.note)).map_err(ApiError::bad_request)?;
+    // So that it lets go of a sensor that passes to another.
+    let labels = asked.labels.clone().completed_by(&viewer.only);
+    if !labels.is_within(&viewer.only) || !are_own(&root, &viewer, &asked.labels).await? {
+        let why = format!("this token can hold only sensors with {}; name those labels too", viewer.only);
+        return Err(ApiError::forbidden(why));
+    }
+    let (asked, who) = (NewWindow { labels, ..asked }, viewer.author());
     let (id, NewWindow { labels, from, to, note }) = (revision(&asked), asked);
     let from = from.unwrap_or(at);
-    labels.check().and(Acknowledgement::check_words(&note)).map_err(ApiError::bad_request)?;
     if !(0..to).contains(&from) || !(at..at + FURTHEST).contains(&to) {
         return Err(ApiError::bad_request(
             "`to` must be after `from`, and within the next 400 days, in Unix milliseconds",
         ));
     }
     let window = MaintenanceWindow { id, labels, from, to, note, by: who.name.clone(), at };
-    root.change(&who, Change::Maintain(Maintenance::Add(window.clone().into()))).await?;
+    root.add_maintenance(&who, window.clone()).await?;
     root.be_sure().await?;
     let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
     let window = record.maintenance().iter().find(|it| it.id == window.id).cloned().unwrap_or(window);
@@ -113,8 +136,19 @@ pub(super) async fn add(
     responses((status = 204), (status = "default", body = Refusal)))]
 pub(super) async fn end(
     State(root): State<Root>,
-    Admin(who): Admin,
+    Maintainer(viewer): Maintainer,
     Path(id): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    root.change(&who, Change::Maintain(Maintenance::End(id))).await.map(|_| StatusCode::NO_CONTENT)
+    if !viewer.only.is_all() {
+        let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
+        let unknown = || ApiError::not_found(format!("there is no such maintenance of a sensor with {}", viewer.only));
+        let window = record.maintenance().iter().find(|it| it.id == id).cloned().ok_or_else(unknown)?;
+        if !are_own(&root, &viewer, &window.labels).await? {
+            let only = viewer.only.clone();
+            let seen = viewer.scan(&root, move || as_seen_with(&only, &catalog, vec![window])).await?;
+            let shared = || ApiError::forbidden("that maintenance holds others' sensors too; ask an administrator");
+            return Err(if seen.maintenance.is_empty() { unknown() } else { shared() });
+        }
+    }
+    root.change(&viewer.author(), Change::Maintain(Maintenance::End(id))).await.map(|_| StatusCode::NO_CONTENT)
 }

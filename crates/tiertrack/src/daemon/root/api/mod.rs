@@ -1,4 +1,4 @@
-//! The root's HTTP API. Every handler under `/api/v1` takes a [`Viewer`], a [`ScopedViewer`], a [`Responder`] or an [`Admin`], and
+//! The root's HTTP API. Every handler under `/api/v1` takes a [`Viewer`], a [`ScopedViewer`], a [`Responder`], a [`Maintainer`] or an [`Admin`], and
 //! getting one passes a read barrier first. So no handler can forget the token, or serve an older state.
 
 pub(crate) mod access;
@@ -36,7 +36,7 @@ use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use self::auth::{Admin, Responder, ScopedViewer, Viewer};
+pub use self::auth::{Admin, Maintainer, Responder, ScopedViewer, Viewer};
 pub(crate) use self::migration::CATCHING_UP;
 use super::Root;
 use super::memory::Lease;
@@ -49,7 +49,7 @@ const SMALL_REPLY: u64 = 64 << 10;
 #[openapi(
     info(
         title = "tiertrack control room",
-        description = "Times are Unix milliseconds. A refusal is `{\"error\": …}`: 401 for a missing or unknown token, \
+        description = "Times are Unix milliseconds. A refusal is `{\"error\": …}`: 401 for a missing, unknown or ended token, \
                        403 for the wrong role, and 503 when this root cannot be sure of its answer, so ask another."
     ),
     components(schemas(Refusal, tiertrack_protocol::answers::Summary))
