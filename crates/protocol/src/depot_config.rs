@@ -22,6 +22,8 @@ pub enum Role {
     Admin,
     /// May view, and acknowledge excursions.
     Acknowledge,
+    /// May view, and read the audit log.
+    Audit,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +56,17 @@ impl Token {
 }
 
 impl Role {
+    /// As in `--role`.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Role::Send(_) => "send",
+            Role::View => "view",
+            Role::Admin => "admin",
+            Role::Acknowledge => "acknowledge",
+            Role::Audit => "audit",
+        }
+    }
+
     pub fn may_acknowledge(&self) -> bool {
         matches!(self, Role::Admin | Role::Acknowledge)
     }

@@ -43,7 +43,17 @@ impl Catalog {
 
     /// Those of a depot's working sensors.
     pub(crate) fn sensor_rows(&self, depot: &DepotEntry, columns: &[String]) -> impl Iterator<Item = FleetSensor> {
-        let working = depot.sensors.iter().enumerate().filter(|(_, sensor)| sensor.retired.is_none());
+        self.rows_of_sensors(depot, columns, |_| true)
+    }
+
+    /// The same, of those whose names are wanted.
+    pub(crate) fn rows_of_sensors(
+        &self,
+        depot: &DepotEntry,
+        columns: &[String],
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> impl Iterator<Item = FleetSensor> {
+        let working = depot.sensors.iter().enumerate().filter(move |(_, it)| it.retired.is_none() && is_wanted(&it.name));
         let senders = self.senders_at(depot);
         working.map(move |(number, sensor)| {
             let field = |column: &String| match self.schema.sensor_labels.iter().position(|name| name == column) {

@@ -68,6 +68,9 @@ pub enum Command {
         token: tiertrack_protocol::TokenHash,
         tried_on: Option<Version>,
         command: Box<Command>,
+        /// For the audit log. It may be empty.
+        #[serde(default)]
+        reason: String,
     },
     /// From the leader, when most roots' clocks have called for a step, or the roots had no time. See [`crate::Timekeeper`].
     SetTime(Time),

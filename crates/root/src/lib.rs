@@ -51,6 +51,7 @@ pub use self::state::alarms::{
 };
 pub use self::state::alerts::{Account, Alert, AlertId, Cause};
 pub use self::state::assembly::{CohortParts, DepotParts, Parts, Remnant};
+pub use self::state::audit::{AuditRecord, FieldChange};
 pub use self::state::backlog::WindowRun;
 pub use self::state::catalog_copy::{CatalogCopy, Item};
 pub use self::state::catch_up::Reached;

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::{Entry, Head, History, head_of};
 use tiertrack_protocol::{Cursor, LogId};
 use tiertrack_query::{Catalog, DepotId, Time, Version};
@@ -135,8 +134,8 @@ impl World {
             let name = Node::Hub(hub).to_string();
             let has_more = self.net.host(Node::Hub(hub)) == Host::Up && !state.history().has(history.head());
             let is_given_up =
-                |it: &AuditEntry| it.what.starts_with("gave up on any changes") && it.what.contains(&name);
-            let is_named = || state.awaited_hubs().any(|it| it == (&name, true)) || state.audit().any(is_given_up);
+                |what: &str| what.starts_with("gave up on any changes") && what.contains(&name);
+            let is_named = || state.awaited_hubs().any(|it| it == (&name, true)) || state.audit().any(|it| is_given_up(&it.what));
             ensure!(!has_more || is_named(), "a hub that has more of the history is not named: {name}");
         }
         Ok(())

@@ -67,6 +67,7 @@ pub struct Client {
     http: reqwest::blocking::Client,
     url: String,
     token: String,
+    reason: Option<String>,
 }
 
 impl Client {
@@ -81,12 +82,18 @@ impl Client {
             http: http.expect("these settings are valid"),
             url: url.trim_end_matches('/').into(),
             token: token.into(),
+            reason: None,
         }
     }
 
     /// A client of another node, with the same token.
     pub(crate) fn at(&self, url: &str) -> Self {
         Self { url: url.trim_end_matches('/').into(), ..self.clone() }
+    }
+
+    /// One that gives this reason with each change.
+    pub(crate) fn because(self, reason: Option<String>) -> Self {
+        Self { reason, ..self }
     }
 
     /// One that shows no more of its token than a depot needs.
@@ -154,7 +161,12 @@ impl Client {
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.token)
+        let mut url = format!("{}{path}", self.url);
+        if let Some(reason) = self.reason.as_ref().filter(|_| method != Method::GET) {
+            let reason = percent_encoding::utf8_percent_encode(reason, percent_encoding::NON_ALPHANUMERIC);
+            url = format!("{url}{}reason={reason}", if path.contains('?') { '&' } else { '?' });
+        }
+        self.http.request(method, url).bearer_auth(&self.token)
     }
 
     fn call(&self, request: RequestBuilder) -> Result<Value, Error> {

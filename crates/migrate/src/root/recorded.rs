@@ -39,7 +39,7 @@ fn shown(state: &State) -> Vec<String> {
         lines.extend(it.acknowledgements.iter().map(|note| format!("note {name} {note:?}")));
     }
     lines.extend(state.pages().owed(time).map(|(id, _, page)| format!("page {id:?} {page:?}")));
-    lines.extend(state.audit().map(|entry| format!("audit {entry:?}")));
+    lines.extend(state.audit().map(|it| format!("audit {:?}", it.entry())));
     lines
 }
 

@@ -93,7 +93,7 @@ mod tests {
         assert_eq!(entry_of(&plain).to_bytes(), stored);
 
         let several = Token { only: Selector::from_iter([("depot", "a"), ("depot", "b")]), ..plain.clone() };
-        for made in [Token { ends_at: Some(9), ..plain }, several] {
+        for made in [Token { ends_at: Some(9), ..plain }, several, Token::new([7; 32], Role::Audit)] {
             let bytes = entry_of(&made).to_bytes();
             assert!(matches!(postcard::from_bytes::<Entry>(&bytes).unwrap().act, Act::RevokeAgain(_)));
             let Act::Grant { token, ends_at, .. } = Entry::from_bytes(&bytes).unwrap().act else { panic!("{made:?}") };

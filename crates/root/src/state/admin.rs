@@ -10,6 +10,7 @@ use tiertrack_protocol::notes::GivenNote;
 use tiertrack_protocol::timing::RULE_NOTICE;
 use tiertrack_query::{Catalog, Coverage, DepotId, Fleet, FleetDiff, HubId, LONGEST_FOR, Problems, Time};
 
+use super::audit::FieldChanges;
 use crate::{Change, Outcome, State};
 
 impl State {
@@ -94,6 +95,10 @@ impl State {
             Act::LetGo { depot, .. } if self.catalog.depots[depot as usize].retired_at.is_none() => return,
             Act::Unshipped => return self.vault.note_use(),
             Act::NewKey { .. } => return,
+            Act::Reason(reason) => {
+                self.access.audit.explain((&entry.who, entry.time), &reason);
+                return;
+            }
             Act::DepotNote { depot, note } => return self.recall_depot_note(depot, *note),
             Act::LetGo { depot, covered_to } => return self.owe(depot, covered_to, entry.time),
             Act::Maintenance(change) => return drop(self.change_maintenance(entry.who, entry.time, change)),
@@ -218,6 +223,7 @@ impl State {
             | Act::DepotNote { .. }
             | Act::Paged { .. }
             | Act::Unshipped
+            | Act::Reason(_)
             | Act::LetGo { .. }
             | Act::Released { .. }
             | Act::NewKey { .. } => {
@@ -272,7 +278,8 @@ impl State {
     /// Brings the rest of the state, and the hubs, into line with a change.
     fn conclude(&mut self, before: &Catalog, entry: &Entry, what: String, outcome: &Outcome) {
         let (time, is_new_fleet) = (entry.time, matches!(outcome, Outcome::Fleet(_)));
-        self.access.record(AuditEntry { time, who: entry.who.clone(), what });
+        let fields = FieldChanges::of(&entry.act, (before, &self.catalog), outcome);
+        self.access.audit.record(AuditEntry { time, who: entry.who.clone(), what }, fields);
         // Ended rules are forgotten by these roots' own cursors, since restored ones have yet to hear what those found.
         if matches!(entry.act, Act::PutRule { .. } | Act::DeleteRule { .. }) {
             self.follow_rules();

@@ -38,7 +38,7 @@ impl DepotAccess {
             let token = Token { name: token.role.may_acknowledge().then(|| name.clone()), ..token.clone() };
             match &token.role {
                 Role::Send(depot) => access.own.entry(ids[depot]).or_default().push(token),
-                Role::View | Role::Acknowledge | Role::Admin => access.common.push(token),
+                Role::View | Role::Acknowledge | Role::Audit | Role::Admin => access.common.push(token),
             }
         }
         access.digest = digest_of_tokens(&access.common).wrapping_add(digest_of_revoked(&access.revoked));

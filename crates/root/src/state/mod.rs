@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `departures`, `held`, `ownership`, `loss_history`, `ledger`, `rows` |
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `grants`, `review_queue`, `budget`, `meter` |
-//! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
+//! | Tokens, revocations and the audit log; invitations and releases | `access`, `audit`, `registry` |
 //! | The catalog's history, and epochs | `founding`, `history`, `restore`, `held_back`, `arrears`, `releases` |
 //! | Whether the vault has the whole log | `vault` |
 //! | That no upgrade moves coverage back | `catch_up` |
@@ -25,6 +25,7 @@ mod allowance;
 mod archive;
 mod arrears;
 pub(super) mod assembly;
+pub(super) mod audit;
 pub(super) mod backlog;
 pub(crate) mod budget;
 pub(super) mod catalog_copy;
@@ -259,7 +260,7 @@ impl State {
                 self.obey(command);
                 self.hear_held_back();
                 if self.audit().len() > audited {
-                    self.access.trim_audit();
+                    self.access.audit.trim();
                 }
                 self.vault.count_command();
             }
@@ -291,9 +292,9 @@ impl State {
             Command::HistoryShown { root, file, roots } => self.hear_witness(root, file, roots),
             Command::RootLost(root) => self.lose_root(root),
             Command::Vault(step) => self.take_vault_step(step),
-            Command::Vetted { token, tried_on, command } => match self.objection(&token, tried_on) {
+            Command::Vetted { token, tried_on, command, reason } => match self.objection(&token, tried_on) {
                 Some(outcome) => self.applied.outcome = outcome,
-                None => self.obey(*command),
+                None => self.obey_because(*command, reason),
             },
         }
     }

@@ -185,7 +185,7 @@ mod tests {
     }
 
     fn vetted(token: TokenHash, tried_on: Option<Version>, command: Command) -> Command {
-        Command::Vetted { token, tried_on, command: command.into() }
+        Command::Vetted { token, tried_on, command: command.into(), reason: String::new() }
     }
 
     #[test]

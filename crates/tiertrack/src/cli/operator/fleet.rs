@@ -15,6 +15,7 @@ use tiertrack_query::{Difference, FleetDiff, QueryText, RuleText, Version, Writt
 use tiertrack_root::{CatalogCopy, Item};
 
 use self::export::Exported;
+use super::audit::Why;
 use super::text::{confirmed, up_to};
 use super::{ClientArgs, escape};
 use crate::client::{Client, Error};
@@ -51,6 +52,8 @@ pub enum Command {
         #[arg(long)]
         rules: bool,
         #[command(flatten)]
+        why: Why,
+        #[command(flatten)]
         client: ClientArgs,
     },
     /// Write the running fleet, queries, rules and mappings as a fleet folder. A file that this changes is kept as NAME.bak.
@@ -62,14 +65,14 @@ pub enum Command {
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
-    let (dir, yes, dry_run, queries, rules, client) = match command {
+    let (dir, yes, dry_run, queries, rules, why, client) = match command {
         Command::Export { dir, client } => return export::run(&dir, &fetch(&client.connect()?, None)?),
-        Command::Apply { dir, yes, dry_run, queries, rules, client } => (dir, yes, dry_run, queries, rules, client),
+        Command::Apply { dir, yes, dry_run, queries, rules, why, client } => (dir, yes, dry_run, queries, rules, why, client),
     };
     let (written, exported) = (WrittenFleet::read(&dir)?, Exported::read(&dir)?);
     let (queries_in_file, rules_in_file) = load_queries_and_rules(&dir)?;
     ensure!(!rules || rules_in_file.is_some(), "{} has no rules.toml", dir.display());
-    let client = client.connect()?;
+    let client = client.connect()?.because(why.reason);
     // This comes first, so that its version is no later than what is compared.
     let running = fetch(&client, exported.as_ref())?;
     let (mut queries_then, _) = Edits::running::<QueryText>(&client, "queries")?;

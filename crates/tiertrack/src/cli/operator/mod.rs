@@ -5,6 +5,7 @@
 mod alarms;
 mod answers;
 mod archive;
+mod audit;
 pub mod backup;
 mod catalog;
 pub mod cert;
@@ -67,6 +68,8 @@ pub enum Command {
     Record(archive::record::Args),
     /// Write a printable report from the archive, on a sensor, a depot or a label.
     Report(archive::report::Args),
+    /// Print who changed what and why, with each value before and after, as CSV.
+    Audit(audit::Args),
     /// Put the network's time right.
     #[command(subcommand)]
     Clock(clock::Command),
@@ -96,6 +99,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Ask(args) => archive::questions::ask(args),
         Command::Record(args) => archive::record::run(args),
         Command::Report(args) => archive::report::run(args),
+        Command::Audit(args) => audit::run(args),
         Command::Catalog(command) => catalog::run(command),
         Command::Clock(command) => clock::run(command),
         Command::Archive(command) => archive::run(command),

@@ -10,6 +10,7 @@ use serde_json::{Value, from_value, json, to_value};
 use tiertrack_protocol::answers::CostEstimate;
 use tiertrack_query::{AlarmText, QueryText, Within};
 
+use super::audit::Why;
 use super::text::{confirmed, table};
 use super::{Output, addressable, escape};
 use crate::utc::rfc3339;
@@ -18,6 +19,8 @@ use crate::utc::rfc3339;
 pub struct Args {
     #[command(subcommand)]
     change: Option<Change>,
+    #[command(flatten)]
+    why: Why,
     #[command(flatten)]
     output: Output,
 }
@@ -93,8 +96,8 @@ struct Listed {
     alarm: Option<AlarmText>,
 }
 
-pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
-    let client = output.client.connect()?;
+pub fn run(Args { change, why, output }: Args) -> anyhow::Result<()> {
+    let client = output.client.connect()?.because(why.reason);
     let path = |name: &str| format!("/api/v1/queries/{}", escape(name));
     match change {
         None => {

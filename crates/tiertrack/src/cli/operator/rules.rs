@@ -3,6 +3,7 @@
 use serde_json::{Value, json, to_value};
 use tiertrack_query::{RuleText, UnlessText};
 
+use super::audit::Why;
 use super::archive::questions;
 use super::text::table;
 use super::{Output, addressable, escape};
@@ -12,6 +13,8 @@ use crate::daemon::root::api::rules::{RuleList, StandingRule};
 pub struct Args {
     #[command(subcommand)]
     change: Option<Change>,
+    #[command(flatten)]
+    why: Why,
     #[command(flatten)]
     output: Output,
 }
@@ -74,11 +77,11 @@ fn line(StandingRule { name, text, .. }: StandingRule) -> [String; 3] {
     [name, text.held_for, [text.when].into_iter().chain(unless).chain(severity).collect()]
 }
 
-pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
+pub fn run(Args { change, why, output }: Args) -> anyhow::Result<()> {
     if let Some(Change::Test(args)) = change {
         return questions::try_rule(args, output.client);
     }
-    let (client, path) = (output.client.connect()?, |name: &str| format!("/api/v1/rules/{}", escape(name)));
+    let (client, path) = (output.client.connect()?.because(why.reason), |name: &str| format!("/api/v1/rules/{}", escape(name)));
     let warn =
         |rule: &StandingRule| rule.warnings.iter().for_each(|it| eprintln!("warning: rule `{}`: {it}", rule.name));
     match change {

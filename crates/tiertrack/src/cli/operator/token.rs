@@ -5,6 +5,7 @@ use clap::{Subcommand, ValueEnum};
 use serde_json::{from_value, to_value};
 use tiertrack_protocol::Role;
 
+use super::audit::Why;
 use super::{ClientArgs, label};
 use crate::daemon::root::api::access::{NewToken, Secret, TokenList};
 use crate::utc::rfc3339;
@@ -27,6 +28,8 @@ pub enum Command {
         #[arg(long, value_name = "DURATION")]
         expires: Option<String>,
         #[command(flatten)]
+        why: Why,
+        #[command(flatten)]
         client: ClientArgs,
     },
     /// List the tokens' names and roles.
@@ -42,6 +45,8 @@ pub enum Command {
     Revoke {
         name: String,
         #[command(flatten)]
+        why: Why,
+        #[command(flatten)]
         client: ClientArgs,
     },
 }
@@ -54,22 +59,25 @@ pub enum RoleName {
     View,
     /// Read, and acknowledge excursions. With --only, also add and end maintenance of those sensors.
     Acknowledge,
+    /// Read, and read the audit log too.
+    Audit,
     /// Do anything.
     Admin,
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Create { name, role, depot, only, expires, client } => {
+        Command::Create { name, role, depot, only, expires, why, client } => {
             let role = match (role, depot) {
                 (RoleName::Send, Some(depot)) => Role::Send(depot),
                 (RoleName::View, None) => Role::View,
                 (RoleName::Acknowledge, None) => Role::Acknowledge,
+                (RoleName::Audit, None) => Role::Audit,
                 (RoleName::Admin, None) => Role::Admin,
                 _ => bail!("--depot goes with --role send, and with no other"),
             };
             let asked = to_value(NewToken { name, role, only: only.into_iter().collect(), expires })?;
-            let Secret { token, warnings } = from_value(client.connect()?.post("/api/v1/tokens", &asked)?)?;
+            let Secret { token, warnings } = from_value(client.connect()?.because(why.reason).post("/api/v1/tokens", &asked)?)?;
             warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
             println!("{token}");
         }
@@ -80,17 +88,15 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             for token in tokens {
                 let role = match token.role {
                     Role::Send(depot) => format!("send to {depot}"),
-                    Role::View => "view".into(),
-                    Role::Acknowledge => "acknowledge".into(),
-                    Role::Admin => "admin".into(),
+                    other => other.name().into(),
                 };
                 let only = if token.only.is_all() { String::new() } else { format!(", only {}", token.only) };
                 let until = token.ends_at.map(|end| format!(", until {}", rfc3339(end))).unwrap_or_default();
                 println!("{:width$}  {role}{only}{until}", token.name);
             }
         }
-        Command::Revoke { name, client } => {
-            client.connect()?.delete(&format!("/api/v1/tokens/{name}"))?;
+        Command::Revoke { name, why, client } => {
+            client.connect()?.because(why.reason).delete(&format!("/api/v1/tokens/{name}"))?;
             println!("revoked {name}");
         }
     }

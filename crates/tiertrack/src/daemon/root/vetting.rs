@@ -30,11 +30,13 @@ pub struct Author {
     pub name: String,
     pub(super) is_admin: bool,
     pub(super) token: TokenHash,
+    /// It may be empty.
+    pub(super) reason: String,
 }
 
 impl Author {
     pub(super) fn asks(&self, command: Command, tried_on: Option<Version>) -> Command {
-        Command::Vetted { token: self.token, tried_on, command: Box::new(command) }
+        Command::Vetted { token: self.token, tried_on, command: Box::new(command), reason: self.reason.clone() }
     }
 }
 

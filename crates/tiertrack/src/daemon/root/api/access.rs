@@ -1,16 +1,16 @@
-//! Who may do what, and who did: tokens, revoked certificates and the audit log.
+//! Who may do what: tokens and revoked certificates.
 
 use axum::Json;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::{Role, Selector, Token};
 use tiertrack_query::{Millis, Time, typed_duration};
 use tiertrack_root::{Change, TokenEntry};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 
+use super::auth::Why;
 use super::{Admin, Refusal, ScopedViewer, check_addressable, parse};
 use crate::daemon::root::Root;
 use crate::daemon::root::handle::blocking;
@@ -20,7 +20,6 @@ use crate::http::{ApiError, hash_token, new_token};
 const LONGEST_NAME: usize = 100;
 /// A hundred years.
 const LONGEST_LIFE: Millis = 36_525 * 86_400_000;
-const AUDIT_PAGE: usize = 1000;
 
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -28,7 +27,7 @@ pub struct NewToken {
     /// Letters, digits and `-_.@`.
     pub name: String,
     pub role: Role,
-    /// It sees only the sensors that have all of these labels. Not for `admin` or `send`.
+    /// It sees only the sensors that have all of these labels. For `view` and `acknowledge` alone.
     #[serde(default, skip_serializing_if = "Selector::is_all")]
     pub only: Selector,
     /// How long it lasts, such as `12h` or `90d`. By default, until it is revoked.
@@ -95,7 +94,7 @@ pub(super) async fn list_tokens(State(root): State<Root>, _: Admin) -> Json<Toke
 }
 
 /// Make a token.
-#[utoipa::path(post, path = "/api/v1/tokens", request_body = NewToken,
+#[utoipa::path(post, path = "/api/v1/tokens", params(Why), request_body = NewToken,
     responses((status = 201, body = Secret), (status = "default", body = Refusal)))]
 pub(super) async fn create_token(
     State(root): State<Root>,
@@ -132,7 +131,7 @@ async fn end_after(root: &Root, length: &str) -> Result<Time, ApiError> {
 }
 
 /// Revoke a token.
-#[utoipa::path(delete, path = "/api/v1/tokens/{name}", params(("name" = String, Path)),
+#[utoipa::path(delete, path = "/api/v1/tokens/{name}", params(Why, ("name" = String, Path)),
     responses((status = 204), (status = "default", body = Refusal)))]
 pub(super) async fn revoke_token(
     State(root): State<Root>,
@@ -156,7 +155,7 @@ pub(super) async fn list_revocations(State(root): State<Root>, _: Admin) -> Json
 }
 
 /// Revoke the certificate of a depot, hub or root, for good.
-#[utoipa::path(post, path = "/api/v1/revocations", request_body = Revocation,
+#[utoipa::path(post, path = "/api/v1/revocations", params(Why), request_body = Revocation,
     responses((status = 204), (status = "default", body = Refusal)))]
 pub(super) async fn revoke_certificate(
     State(root): State<Root>,
@@ -170,19 +169,4 @@ pub(super) async fn revoke_certificate(
 async fn revoke(root: &Root, who: &Author, change: Change) -> Result<StatusCode, ApiError> {
     root.change(who, change).await?;
     Ok(StatusCode::NO_CONTENT)
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct Page {
-    /// How many of the newest entries to pass over.
-    skip: Option<usize>,
-}
-
-/// Who changed what, and when: newest first, a thousand at a time.
-#[utoipa::path(get, path = "/api/v1/audit", params(Page),
-    responses((status = 200, body = Vec<AuditEntry>), (status = "default", body = Refusal)))]
-pub(super) async fn audit(State(root): State<Root>, _: Admin, Query(page): Query<Page>) -> Json<Vec<AuditEntry>> {
-    let skip = page.skip.unwrap_or(0);
-    Json(root.read(move |state| state.audit().rev().skip(skip).take(AUDIT_PAGE).cloned().collect()).await)
 }

@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Instant;
 
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, Query};
 use axum::http::request::Parts;
 use tiertrack_protocol::{Role, Selector, Token, TokenHash};
 use tiertrack_query::{Catalog, Time};
@@ -85,7 +85,7 @@ impl Viewer {
     }
 
     pub(super) fn author(&self) -> Author {
-        Author { name: self.who.clone(), is_admin: self.role == Role::Admin, token: self.hash }
+        Author { name: self.who.clone(), is_admin: self.role == Role::Admin, token: self.hash, reason: String::new() }
     }
 
     /// Waits until `at`, and asks again with the same token.
@@ -126,7 +126,35 @@ impl FromRequestParts<Root> for Admin {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, root: &Root) -> Result<Self, ApiError> {
-        Viewer::from_request_parts(parts, root).await?.try_into()
+        let Admin(author) = Viewer::from_request_parts(parts, root).await?.try_into()?;
+        let Query(Why { reason }) = Query::try_from_uri(&parts.uri).map_err(|it| ApiError::bad_request(it.body_text()))?;
+        match reason.unwrap_or_default().trim() {
+            reason if reason.chars().count() <= LONGEST_REASON => Ok(Admin(Author { reason: reason.into(), ..author })),
+            _ => Err(ApiError::bad_request(format!("give a reason of up to {LONGEST_REASON} characters"))),
+        }
+    }
+}
+
+const LONGEST_REASON: usize = 1000;
+
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Why {
+    /// Why the change is made, for the audit log. Up to 1,000 characters.
+    reason: Option<String>,
+}
+
+/// A request that may read the audit log.
+pub struct Auditor;
+
+impl FromRequestParts<Root> for Auditor {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, root: &Root) -> Result<Self, ApiError> {
+        match Viewer::from_request_parts(parts, root).await?.role {
+            Role::Admin | Role::Audit => Ok(Self),
+            _ => Err(ApiError::forbidden("the audit log takes a token with the role `audit` or `admin`")),
+        }
     }
 }
 

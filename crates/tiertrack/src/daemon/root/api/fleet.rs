@@ -17,6 +17,7 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::auth::Why;
 use super::preconditions::Precondition;
 use super::{Admin, Refusal, leased, parse};
 use crate::daemon::root::Root;
@@ -63,7 +64,7 @@ async fn diff(State(root): State<Root>, _: Admin, body: Body) -> Result<Json<Fle
 /// Make this the fleet.
 ///
 /// Whatever it leaves out is retired. The reply has the fleet's new version.
-#[utoipa::path(put, path = "/api/v1/fleet", operation_id = "apply_fleet", request_body = Fleet,
+#[utoipa::path(put, path = "/api/v1/fleet", params(Why), operation_id = "apply_fleet", request_body = Fleet,
     responses((status = 200, body = FleetDiff), (status = "default", body = Refusal)))]
 async fn apply(State(root): State<Root>, Admin(who): Admin, body: Body) -> Result<Json<FleetDiff>, ApiError> {
     made(root.change(&who, Change::ApplyFleet(read(body).await?)).await?)
@@ -72,7 +73,7 @@ async fn apply(State(root): State<Root>, Admin(who): Admin, body: Body) -> Resul
 /// Change some rows of the fleet.
 ///
 /// With `If-Match: "VERSION"` it is refused with 412 unless the fleet has that version.
-#[utoipa::path(patch, path = "/api/v1/fleet", operation_id = "patch_fleet", request_body = FleetPatch,
+#[utoipa::path(patch, path = "/api/v1/fleet", params(Why), operation_id = "patch_fleet", request_body = FleetPatch,
     responses((status = 200, body = FleetDiff), (status = "default", body = Refusal)))]
 async fn patch(
     State(root): State<Root>,

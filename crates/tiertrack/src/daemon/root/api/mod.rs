@@ -1,9 +1,10 @@
-//! The root's HTTP API. Every handler under `/api/v1` takes a [`Viewer`], a [`ScopedViewer`], a [`Responder`], a [`Maintainer`] or an [`Admin`], and
+//! The root's HTTP API. Every handler under `/api/v1` takes a [`Viewer`], a [`ScopedViewer`], a [`Responder`], a [`Maintainer`], an [`Auditor`] or an [`Admin`], and
 //! getting one passes a read barrier first. So no handler can forget the token, or serve an older state.
 
 pub(crate) mod access;
 pub(crate) mod alarms;
 mod answers;
+mod audit;
 mod auth;
 pub(crate) mod catalog;
 pub(crate) mod clock;
@@ -36,7 +37,7 @@ use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use self::auth::{Admin, Maintainer, Responder, ScopedViewer, Viewer};
+pub use self::auth::{Admin, Auditor, Maintainer, Responder, ScopedViewer, Viewer};
 pub(crate) use self::migration::CATCHING_UP;
 use super::Root;
 use super::memory::Lease;
@@ -92,7 +93,8 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(access::list_tokens, access::create_token))
         .routes(routes!(access::revoke_token))
         .routes(routes!(access::list_revocations, access::revoke_certificate))
-        .routes(routes!(access::audit))
+        .routes(routes!(audit::list))
+        .routes(routes!(audit::fields))
         .routes(routes!(nodes::list))
         .routes(routes!(nodes::invite))
         .routes(routes!(clock::accept))

@@ -10,6 +10,7 @@ use tiertrack_query::{Query, QueryId, QueryText};
 use tiertrack_root::{Change, Outcome};
 use utoipa::ToSchema;
 
+use super::auth::Why;
 use super::preconditions::{ETag, Precondition, etag, revision};
 use super::{Admin, Refusal, ScopedViewer, Viewer, check_addressable, parse};
 use crate::daemon::root::Root;
@@ -92,7 +93,7 @@ pub(super) async fn get(
 /// A new or changed query is a new answer, whose coverage starts from null.
 ///
 /// With `If-Match: "REVISION"` it is refused with 412 if someone has changed it since. With `If-None-Match: *` it is only added.
-#[utoipa::path(put, path = "/api/v1/queries/{name}", operation_id = "put_query", params(("name" = String, Path)),
+#[utoipa::path(put, path = "/api/v1/queries/{name}", operation_id = "put_query", params(Why, ("name" = String, Path)),
     request_body = QueryText, responses((status = 200, body = SavedQuery), (status = "default", body = Refusal)))]
 pub(super) async fn put(
     State(root): State<Root>,
@@ -133,7 +134,7 @@ pub(super) async fn estimate(
 }
 
 /// Delete a query, and its windows. It heeds `If-Match`.
-#[utoipa::path(delete, path = "/api/v1/queries/{name}", operation_id = "delete_query", params(("name" = String, Path)),
+#[utoipa::path(delete, path = "/api/v1/queries/{name}", operation_id = "delete_query", params(Why, ("name" = String, Path)),
     responses((status = 204), (status = "default", body = Refusal)))]
 pub(super) async fn delete(
     State(root): State<Root>,

@@ -12,6 +12,7 @@ use tiertrack_query::{Catalog, ExcursionRule, RuleId, RuleText};
 use tiertrack_root::{Change, Outcome};
 use utoipa::ToSchema;
 
+use super::auth::Why;
 use super::preconditions::{ETag, Precondition, etag, revision};
 use super::{Admin, Refusal, Viewer, check_addressable, parse};
 use crate::daemon::root::Root;
@@ -77,7 +78,7 @@ pub(super) async fn get(
 /// Changing its `when` or its `for` cuts its open excursions, and those that still hold are listed anew.
 ///
 /// With `If-Match: "REVISION"` it is refused with 412 if someone has changed it since. With `If-None-Match: *` it is only added.
-#[utoipa::path(put, path = "/api/v1/rules/{name}", operation_id = "put_rule", params(("name" = String, Path)),
+#[utoipa::path(put, path = "/api/v1/rules/{name}", operation_id = "put_rule", params(Why, ("name" = String, Path)),
     request_body = RuleText, responses((status = 200, body = StandingRule), (status = "default", body = Refusal)))]
 pub(super) async fn put(
     State(root): State<Root>,
@@ -105,7 +106,7 @@ pub(super) async fn put(
 }
 
 /// Delete a rule. Its open excursions are cut, and all of them stay listed. It heeds `If-Match`.
-#[utoipa::path(delete, path = "/api/v1/rules/{name}", operation_id = "delete_rule", params(("name" = String, Path)),
+#[utoipa::path(delete, path = "/api/v1/rules/{name}", operation_id = "delete_rule", params(Why, ("name" = String, Path)),
     responses((status = 204), (status = "default", body = Refusal)))]
 pub(super) async fn delete(
     State(root): State<Root>,
