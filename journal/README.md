@@ -153,6 +153,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Every note on an excursion is kept](notes-on-excursions.md)
 - [A token for one customer](scoped-tokens.md)
 - [Tokens that end, for several sites, and maintenance by their staff](tokens-of-staff.md)
+- [An audit log with values and reasons](audit-log.md)
 - [What a screen costs in a large fleet](screens.md)
 - [Acknowledging, escalating and maintenance](the-shift.md)
 

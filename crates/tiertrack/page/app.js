@@ -11,6 +11,7 @@ import { store } from "./store.js";
 import { html, render } from "./vendor/htm-preact.js";
 import { Alarms } from "./views/alarms.js";
 import { Answers } from "./views/answers.js";
+import { Audit } from "./views/audit.js";
 import { Excursions, toAcknowledge } from "./views/excursions.js";
 import { Network } from "./views/network.js";
 import { returnFocus, sendNotes, unsentNotes } from "./views/notes.js";
@@ -31,7 +32,8 @@ const VIEWS = new Map([
 function App() {
   if (!token.get()) return html`<${SignIn} />`;
   const at = route();
-  const View = VIEWS.get(at.view) ?? Excursions;
+  const views = store.mayAudit && !isDepot ? new Map([...VIEWS, ["audit", Audit]]) : VIEWS;
+  const View = views.get(at.view) ?? Excursions;
   const isLost = store.time !== null && !link.isLive();
   const isReady = store.time !== null && store.caller?.token === token.get();
   const waiting = {
@@ -48,7 +50,7 @@ function App() {
   return html`
     <header class="top">
       <a class="brand" href="#/"><img src="page/icon.svg" alt="" />${depot.uplink?.depot ?? "tiertrack"}</a>
-      <nav>${[...VIEWS].map(tab)}</nav>
+      <nav>${[...views].map(tab)}</nav>
       ${link.isLive() && html`<span class="live">Live</span>`}
       ${store.time !== null && html`<span class="dim clock">${store.status && `${store.status.root} · `}${clock(store.time)} UTC</span>`}
       <button class="quiet" onClick=${signOut} title=${isReady && `${store.caller.name}, with the role ${store.caller.role}`}>

@@ -168,6 +168,10 @@ class Store {
     return this.mayEdit || this.caller?.role === "acknowledge";
   }
 
+  get mayAudit() {
+    return this.mayEdit || this.caller?.role === "audit";
+  }
+
   /** A change of alarm keeps a query's id, so the texts are also fetched again now and then. */
   lacksTexts() {
     const isUnknown = ({ name, id }) => this.texts.get(name)?.id !== id;

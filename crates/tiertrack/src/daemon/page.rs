@@ -22,7 +22,7 @@ pub(super) fn router(is_depot: bool) -> Router {
         "views/pending.js" "depot.js" "views/maintenance.js" "views/depot.js" "views/import.js" "style/depot.css"
         "views/alarms.js" "views/rejections.js" "views/answers.js" "views/drill.js" "views/editor.js" "views/map.js"
         "views/network.js" "views/overview.js" "views/parts.js" "views/pins.js" "views/rows.js"
-        "views/ranking.js" "views/excursions.js" "views/sensors.js" "style/excursions.css"
+        "views/audit.js" "views/ranking.js" "views/excursions.js" "views/sensors.js" "style/excursions.css"
         "drafts.js" "query-draft.js" "search.js" "sources.js" "sensor-history.js" "trend.js" "views/notes.js" "views/search-box.js"
         "vendor/htm-preact.js" "vendor/inter.woff2" "vendor/uplot.css" "vendor/uplot.js"
     };

@@ -15,11 +15,14 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Auditor, Refusal};
 use crate::daemon::root::Root;
+use crate::daemon::root::handle::blocking;
 use crate::http::ApiError;
 use crate::sheet;
 use crate::utc::rfc3339;
 
 const PAGE: usize = 1000;
+/// What the page shows.
+const NEWEST_ROWS: usize = 500;
 const HEADER: &[u8] = b"time,by,action,subject,field,before,after,reason\n";
 
 #[derive(Deserialize, IntoParams)]
@@ -55,21 +58,67 @@ pub(super) struct Period {
     to: Option<i64>,
 }
 
+impl Period {
+    async fn records(self, root: &Root) -> Result<Vec<Arc<AuditRecord>>, ApiError> {
+        let times = self.from.unwrap_or(Time::MIN)..=self.to.unwrap_or(Time::MAX);
+        if times.is_empty() {
+            return Err(ApiError::bad_request("`from` is after `to`"));
+        }
+        Ok(root.read(move |state| state.audit().filter(|it| times.contains(&it.time)).cloned().collect()).await)
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct NewestFields {
+    rows: Vec<ChangedField>,
+    has_more: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct ChangedField {
+    time: i64,
+    by: String,
+    action: String,
+    subject: String,
+    field: String,
+    before: String,
+    after: String,
+    reason: String,
+}
+
+/// The first 500 fields of the newest changes.
+#[utoipa::path(get, path = "/api/v1/audit/newest", operation_id = "audit_newest", params(Period),
+    responses((status = 200, body = NewestFields), (status = "default", body = Refusal)))]
+pub(super) async fn newest(
+    State(root): State<Root>,
+    _: Auditor,
+    Query(period): Query<Period>,
+) -> Result<Json<NewestFields>, ApiError> {
+    let records = period.records(&root).await?;
+    let rows_of = |it: Arc<AuditRecord>| {
+        it.parts().flatten().map(move |[action, subject, field, before, after]| {
+            let (time, by, reason) = (it.time, it.who.clone(), it.reason.clone());
+            ChangedField { time, by, action, subject, field, before, after, reason }
+        })
+    };
+    let first = move || {
+        let mut all = records.into_iter().rev().flat_map(rows_of);
+        NewestFields { rows: all.by_ref().take(NEWEST_ROWS).collect(), has_more: all.next().is_some() }
+    };
+    Ok(Json(blocking(first).await))
+}
+
 /// Each field that has changed, with its value before and after, as CSV. It is in the order of the changes.
 #[utoipa::path(get, path = "/api/v1/audit/fields", operation_id = "audit_fields", params(Period),
     responses((status = 200, content_type = "text/csv"), (status = "default", body = Refusal)))]
 pub(super) async fn fields(
     State(root): State<Root>,
     _: Auditor,
-    Query(Period { from, to }): Query<Period>,
+    Query(period): Query<Period>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let period = from.unwrap_or(Time::MIN)..=to.unwrap_or(Time::MAX);
-    if period.is_empty() {
-        return Err(ApiError::bad_request("`from` is after `to`"));
-    }
-    let records = root.read(move |state| Vec::from_iter(state.audit().filter(|it| period.contains(&it.time)).cloned()));
+    let records = period.records(&root).await?;
     // A part is inflated only when the client is ready for it.
-    let parts = records.await.into_iter().flat_map(|record| record.parts().map(move |part| as_csv(&record, &part)));
+    let parts = records.into_iter().flat_map(|record| record.parts().map(move |part| as_csv(&record, &part)));
     let body = futures_util::stream::iter([Ok(HEADER.to_vec())].into_iter().chain(parts));
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], Body::from_stream(body)))
 }

@@ -95,6 +95,7 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(access::list_revocations, access::revoke_certificate))
         .routes(routes!(audit::list))
         .routes(routes!(audit::fields))
+        .routes(routes!(audit::newest))
         .routes(routes!(nodes::list))
         .routes(routes!(nodes::invite))
         .routes(routes!(clock::accept))
