@@ -28,7 +28,8 @@ fn to_bytes(time: Time) -> Vec<u8> {
 
 impl TokenClock {
     pub fn open(files: &dyn SideFiles, mono: Mono) -> io::Result<TokenClock> {
-        let read = |bytes: Vec<u8>| Some(Time::from_le_bytes(*bytes.first_chunk()?)).filter(|&it| to_bytes(it) == bytes);
+        let read =
+            |bytes: Vec<u8>| Some(Time::from_le_bytes(*bytes.first_chunk()?)).filter(|&it| to_bytes(it) == bytes);
         let saved = files.read(FILE)?.and_then(read).unwrap_or(0);
         Ok(TokenClock { offset: ClockOffset::new(saved, mono), saved })
     }
@@ -82,7 +83,8 @@ mod tests {
 
     /// Runs a depot that is cut off, and returns the time that it starts again with.
     fn run(files: &mut Writes, ends_at: Option<Time>, seconds: Millis) -> Time {
-        let (mono, tokens) = (|at| Now::from_millis(at, 0).mono, [Token { ends_at, ..Token::new([1; 32], Role::View) }]);
+        let (mono, tokens) =
+            (|at| Now::from_millis(at, 0).mono, [Token { ends_at, ..Token::new([1; 32], Role::View) }]);
         let mut clock = TokenClock::open(files, mono(0)).unwrap();
         (0..=seconds).for_each(|second| clock.save_if_due(&tokens, mono(second * 1000), files).unwrap());
         TokenClock::open(files, mono(0)).unwrap().offset.at(mono(0))

@@ -37,7 +37,9 @@ impl Selector {
             return Err(format!("give up to {MOST_LABELS} labels, of up to {LONGEST_LABEL} bytes"));
         }
         if sizes().sum::<usize>() > MOST_BYTES {
-            return Err(format!("give up to {MOST_BYTES} bytes of labels in all; one label that they share is shorter"));
+            return Err(format!(
+                "give up to {MOST_BYTES} bytes of labels in all; one label that they share is shorter"
+            ));
         }
         Ok(())
     }

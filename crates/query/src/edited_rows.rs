@@ -24,7 +24,12 @@ impl Catalog {
     /// Call on the catalog that `edit` has made of `old`. It holds one depot's rows at a time, and those of the sensors that moved.
     ///
     /// A row may be the same on both sides. A column that is dropped is one row, and not one for each sensor.
-    pub fn each_edited_row(&self, old: &Catalog, (edit, diff): (&FleetEdit, &FleetDiff), mut visit: impl FnMut(EditedRow)) {
+    pub fn each_edited_row(
+        &self,
+        old: &Catalog,
+        (edit, diff): (&FleetEdit, &FleetDiff),
+        mut visit: impl FnMut(EditedRow),
+    ) {
         let mut each = |kind, names: BTreeSet<&String>, columns: &[String], row: &dyn Fn(&Catalog, &str) -> _| {
             for name in names {
                 visit(EditedRow { kind, name, columns, before: row(old, name), after: row(self, name) });
@@ -41,7 +46,8 @@ impl Catalog {
         each("hub", hubs.into_iter().flatten().collect(), &["hub".into(), "address".into()], &hub);
 
         let mapping = |of: &Catalog, name: &str| {
-            let (place, found) = (1..).zip(of.mappings.iter().filter(|it| it.is_mapping())).find(|it| it.1.name == name)?;
+            let (place, found) =
+                (1..).zip(of.mappings.iter().filter(|it| it.is_mapping())).find(|it| it.1.name == name)?;
             let depots = found.depots.as_ref().map_or("all".into(), |names| names.join(", "));
             Some(vec![found.text.to_string(), depots, format!("{place}")])
         };

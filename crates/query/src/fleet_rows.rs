@@ -53,7 +53,8 @@ impl Catalog {
         columns: &[String],
         is_wanted: impl Fn(&str) -> bool,
     ) -> impl Iterator<Item = FleetSensor> {
-        let working = depot.sensors.iter().enumerate().filter(move |(_, it)| it.retired.is_none() && is_wanted(&it.name));
+        let working =
+            depot.sensors.iter().enumerate().filter(move |(_, it)| it.retired.is_none() && is_wanted(&it.name));
         let senders = self.senders_at(depot);
         working.map(move |(number, sensor)| {
             let field = |column: &String| match self.schema.sensor_labels.iter().position(|name| name == column) {

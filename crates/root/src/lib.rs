@@ -58,8 +58,8 @@ pub use self::state::catch_up::Reached;
 pub use self::state::clock::ClockVerdict;
 pub use self::state::derived::presence::Presence;
 pub use self::state::excursions::{
-    Acknowledgement, Excursion, ExcursionId, ExcursionRecord, MOST_WINDOWS, Maintenance, MaintenanceWindow, OwedPage, Pages,
-    RuleCaption,
+    Acknowledgement, Excursion, ExcursionId, ExcursionRecord, MOST_WINDOWS, Maintenance, MaintenanceWindow, OwedPage,
+    Pages, RuleCaption,
 };
 pub use self::state::last_reports::LastReport;
 pub use self::state::paging::{Delivered, Notice};

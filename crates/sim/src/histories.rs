@@ -133,9 +133,9 @@ impl World {
         for (&hub, history) in &self.histories.at_hubs {
             let name = Node::Hub(hub).to_string();
             let has_more = self.net.host(Node::Hub(hub)) == Host::Up && !state.history().has(history.head());
-            let is_given_up =
-                |what: &str| what.starts_with("gave up on any changes") && what.contains(&name);
-            let is_named = || state.awaited_hubs().any(|it| it == (&name, true)) || state.audit().any(|it| is_given_up(&it.what));
+            let is_given_up = |what: &str| what.starts_with("gave up on any changes") && what.contains(&name);
+            let is_named =
+                || state.awaited_hubs().any(|it| it == (&name, true)) || state.audit().any(|it| is_given_up(&it.what));
             ensure!(!has_more || is_named(), "a hub that has more of the history is not named: {name}");
         }
         Ok(())

@@ -212,14 +212,23 @@ impl Revocations {
 impl Act {
     pub fn create_token(name: String, token: Token) -> Act {
         match StoredToken::of(token) {
-            (token, None) if token.role != Role::Audit && token.only.0.values().all(|texts| texts.len() == 1) => Act::CreateToken { name, token },
+            (token, None) if token.role != Role::Audit && token.only.0.values().all(|texts| texts.len() == 1) => {
+                Act::CreateToken { name, token }
+            }
             (token, ends_at) => Act::Grant { name, token, ends_at },
         }
     }
 
     /// Whether nothing that hubs and depots are told rests on it.
     pub fn can_wait(&self) -> bool {
-        matches!(self, Act::Acknowledged { .. } | Act::DepotNote { .. } | Act::FleetShown { .. } | Act::Paged { .. } | Act::Reason(_))
+        matches!(
+            self,
+            Act::Acknowledged { .. }
+                | Act::DepotNote { .. }
+                | Act::FleetShown { .. }
+                | Act::Paged { .. }
+                | Act::Reason(_)
+        )
     }
 
     /// Whether it makes a new version of the catalog.

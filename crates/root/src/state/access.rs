@@ -60,7 +60,9 @@ impl Access {
     /// A depot with no token takes itself for retired.
     pub(super) fn keep_an_administrator(&mut self, time: Time) {
         if self.tokens.values().all(|entry| !entry.token.administers_for_good()) {
-            tracing::error!("every administrator's token that does not end has been revoked; restore again, with --new-admin-token");
+            tracing::error!(
+                "every administrator's token that does not end has been revoked; restore again, with --new-admin-token"
+            );
             self.add_token("(nobody)".to_owned(), Token::new([0; 32], Role::Admin), time);
         }
     }

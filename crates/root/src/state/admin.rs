@@ -3,11 +3,11 @@
 //! Each becomes an entry of the catalog's history, which restored roots make again. None of them voids a report:
 //! [`super::revisions`] takes each to the hubs that it touches. A depot that is away picks it up with its next welcome.
 
-use tiertrack_protocol::{Role, Token};
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::{Act, Entry};
 use tiertrack_protocol::notes::GivenNote;
 use tiertrack_protocol::timing::RULE_NOTICE;
+use tiertrack_protocol::{Role, Token};
 use tiertrack_query::{Catalog, Coverage, DepotId, Fleet, FleetDiff, HubId, LONGEST_FOR, Problems, Time};
 
 use super::audit::FieldChanges;
@@ -175,7 +175,9 @@ impl State {
             }
             Change::RevokeToken { name } => {
                 if !self.tokens().any(|(other, entry)| other != name && entry.token.administers_for_good()) {
-                    return refuse(format!("{name} is the last token that can administer and does not end; create another first"));
+                    return refuse(format!(
+                        "{name} is the last token that can administer and does not end; create another first"
+                    ));
                 }
                 Act::RevokeToken { hash: self.access.tokens().get(&name).ok_or(Outcome::NotFound)?.token.hash, name }
             }

@@ -44,9 +44,9 @@ use tiertrack_query::{
 };
 
 pub(super) use self::earlier_entries::RecalledPages;
+pub use self::maintenance::MOST_WINDOWS;
 use self::merging::BySensor;
 use self::owed::AlertHistory;
-pub use self::maintenance::MOST_WINDOWS;
 pub use self::owed::{OwedPage, Pages};
 pub(super) use self::recalled::RecalledNotes;
 use self::suspended::Suspended;

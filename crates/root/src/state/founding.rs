@@ -93,7 +93,10 @@ impl State {
         let beginning = Beginning {
             catalog: Catalog::clone(&self.catalog),
             fleets: self.timeline.fleets.clone(),
-            tokens: self.tokens().map(|(name, it)| (name.to_owned(), StoredToken::of(it.token.clone()).0, it.created_at)).collect(),
+            tokens: self
+                .tokens()
+                .map(|(name, it)| (name.to_owned(), StoredToken::of(it.token.clone()).0, it.created_at))
+                .collect(),
             revocations: self.revocations(),
         };
         self.history = HistoryRecord::default().into();

@@ -31,7 +31,10 @@ fn an_auditor_sees_each_value_before_and_after_with_who_and_why_and_can_change_n
         Vec::from_iter(rows.map(|row| Vec::from_iter(row.unwrap().iter().skip(1)).join("|")))
     };
     let all = audit(&[]);
-    assert!(all.contains(&"admin|add token|qa|role||audit|'=HYPERLINK(1), \"für\" 100% & more\nlines".into()), "{all:?}");
+    assert!(
+        all.contains(&"admin|add token|qa|role||audit|'=HYPERLINK(1), \"für\" 100% & more\nlines".into()),
+        "{all:?}"
+    );
     let later = audit(&["--from", &from]);
     let expected =
         ["admin|change rule|warm|when|value>8|value>12|'-5 is too cold", "admin|change sensor|t1|depot|d1|d2|moved"];

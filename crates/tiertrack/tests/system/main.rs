@@ -1,7 +1,7 @@
 //! Tests of real processes, sockets and disks. One binary with a module for each subject, to keep linking short.
 
-pub mod changing_hands;
 mod audit;
+pub mod changing_hands;
 mod clocks;
 mod common;
 

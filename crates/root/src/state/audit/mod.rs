@@ -98,7 +98,8 @@ impl AuditLog {
             used += entry.fields.bytes();
             if used > room && age > 0 {
                 let AuditRecord { what, fields, .. } = Arc::make_mut(entry);
-                (*what, *fields) = (format!("{what} (its fields have been dropped, for room)"), FieldChanges::default());
+                (*what, *fields) =
+                    (format!("{what} (its fields have been dropped, for room)"), FieldChanges::default());
             }
         }
     }
@@ -137,7 +138,10 @@ impl State {
         };
         let (audited, entered) = (self.audit().len(), self.history_head());
         self.obey(command);
-        if self.audit().len() > audited && self.access.audit.explain((&who, time), &reason) && self.history_head() != entered {
+        if self.audit().len() > audited
+            && self.access.audit.explain((&who, time), &reason)
+            && self.history_head() != entered
+        {
             self.record(self.entry(who, time, Act::Reason(reason)));
         }
     }

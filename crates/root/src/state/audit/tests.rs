@@ -30,12 +30,15 @@ fn founded(fleet: &Fleet) -> State {
 
 fn change(state: &mut State, change: Change, reason: &str) {
     let command = Command::Admin { who: "admin".into(), time: 2, change }.into();
-    let outcome = state.apply(Command::Vetted { token: [0; 32], tried_on: None, command, reason: reason.into() }).outcome;
+    let outcome =
+        state.apply(Command::Vetted { token: [0; 32], tried_on: None, command, reason: reason.into() }).outcome;
     assert!(matches!(outcome, Outcome::Fleet(_) | Outcome::Rule { .. } | Outcome::Done), "{outcome:?}");
 }
 
 fn rows(state: &State) -> Vec<String> {
-    let of = |it: &Arc<AuditRecord>| Vec::from_iter(it.parts().flatten().map(|row| format!("{}|{}", row.join("|"), it.reason)));
+    let of = |it: &Arc<AuditRecord>| {
+        Vec::from_iter(it.parts().flatten().map(|row| format!("{}|{}", row.join("|"), it.reason)))
+    };
     state.audit().flat_map(of).collect()
 }
 

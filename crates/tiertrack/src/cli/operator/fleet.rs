@@ -67,7 +67,9 @@ pub enum Command {
 pub fn run(command: Command) -> anyhow::Result<()> {
     let (dir, yes, dry_run, queries, rules, why, client) = match command {
         Command::Export { dir, client } => return export::run(&dir, &fetch(&client.connect()?, None)?),
-        Command::Apply { dir, yes, dry_run, queries, rules, why, client } => (dir, yes, dry_run, queries, rules, why, client),
+        Command::Apply { dir, yes, dry_run, queries, rules, why, client } => {
+            (dir, yes, dry_run, queries, rules, why, client)
+        }
     };
     let (written, exported) = (WrittenFleet::read(&dir)?, Exported::read(&dir)?);
     let (queries_in_file, rules_in_file) = load_queries_and_rules(&dir)?;

@@ -3,8 +3,8 @@
 use serde_json::{Value, json, to_value};
 use tiertrack_query::{RuleText, UnlessText};
 
-use super::audit::Why;
 use super::archive::questions;
+use super::audit::Why;
 use super::text::table;
 use super::{Output, addressable, escape};
 use crate::daemon::root::api::rules::{RuleList, StandingRule};
@@ -81,7 +81,8 @@ pub fn run(Args { change, why, output }: Args) -> anyhow::Result<()> {
     if let Some(Change::Test(args)) = change {
         return questions::try_rule(args, output.client);
     }
-    let (client, path) = (output.client.connect()?.because(why.reason), |name: &str| format!("/api/v1/rules/{}", escape(name)));
+    let (client, path) =
+        (output.client.connect()?.because(why.reason), |name: &str| format!("/api/v1/rules/{}", escape(name)));
     let warn =
         |rule: &StandingRule| rule.warnings.iter().for_each(|it| eprintln!("warning: rule `{}`: {it}", rule.name));
     match change {

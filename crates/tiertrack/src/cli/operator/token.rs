@@ -77,7 +77,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 _ => bail!("--depot goes with --role send, and with no other"),
             };
             let asked = to_value(NewToken { name, role, only: only.into_iter().collect(), expires })?;
-            let Secret { token, warnings } = from_value(client.connect()?.because(why.reason).post("/api/v1/tokens", &asked)?)?;
+            let Secret { token, warnings } =
+                from_value(client.connect()?.because(why.reason).post("/api/v1/tokens", &asked)?)?;
             warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
             println!("{token}");
         }

@@ -40,7 +40,8 @@ fn a_customer_sees_neither_the_note_nor_the_count_of_a_whole_depot() {
 #[test]
 fn an_auditor_reads_the_changes_between_two_dates_as_text() {
     let network = crate::common::Network::start();
-    let token = succeeded(network.cli("r1", &["token", "create", "qa", "--role", "audit", "--reason", "<b>yearly</b>"]));
+    let token =
+        succeeded(network.cli("r1", &["token", "create", "qa", "--role", "audit", "--reason", "<b>yearly</b>"]));
     let mut page = sign_in(&network, token.trim());
     page.see("nav", "audit");
     go(&mut page, "#/audit?from=2001-01-01");

@@ -20,7 +20,9 @@ impl FromRequestParts<Api> for MaySend {
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
         match token(parts, api).await?.role {
-            Role::View | Role::Acknowledge | Role::Audit => Err(ApiError::forbidden("this token may not send readings")),
+            Role::View | Role::Acknowledge | Role::Audit => {
+                Err(ApiError::forbidden("this token may not send readings"))
+            }
             Role::Send(_) | Role::Admin => Ok(MaySend),
         }
     }

@@ -118,8 +118,11 @@ pub(super) async fn create_token(
         Some(length) => Some(end_after(&root, &length).await?),
         None => None,
     };
-    root.change(&who, Change::CreateToken { name, token: Token { only, ends_at, ..Token::new(hash_token(&token), role) } })
-        .await?;
+    root.change(
+        &who,
+        Change::CreateToken { name, token: Token { only, ends_at, ..Token::new(hash_token(&token), role) } },
+    )
+    .await?;
     Ok((StatusCode::CREATED, Json(Secret { token, warnings })))
 }
 

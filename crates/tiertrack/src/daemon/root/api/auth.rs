@@ -127,7 +127,8 @@ impl FromRequestParts<Root> for Admin {
 
     async fn from_request_parts(parts: &mut Parts, root: &Root) -> Result<Self, ApiError> {
         let Admin(author) = Viewer::from_request_parts(parts, root).await?.try_into()?;
-        let Query(Why { reason }) = Query::try_from_uri(&parts.uri).map_err(|it| ApiError::bad_request(it.body_text()))?;
+        let Query(Why { reason }) =
+            Query::try_from_uri(&parts.uri).map_err(|it| ApiError::bad_request(it.body_text()))?;
         match reason.unwrap_or_default().trim() {
             reason if reason.chars().count() <= LONGEST_REASON => Ok(Admin(Author { reason: reason.into(), ..author })),
             _ => Err(ApiError::bad_request(format!("give a reason of up to {LONGEST_REASON} characters"))),
@@ -181,7 +182,9 @@ impl FromRequestParts<Root> for Maintainer {
         match viewer.role {
             Role::Admin => Ok(Self(viewer)),
             Role::Acknowledge if !viewer.only.is_all() => Ok(Self(viewer)),
-            _ => Err(ApiError::forbidden("maintenance takes an administrator's token, or one that may acknowledge and has `only`")),
+            _ => Err(ApiError::forbidden(
+                "maintenance takes an administrator's token, or one that may acknowledge and has `only`",
+            )),
         }
     }
 }

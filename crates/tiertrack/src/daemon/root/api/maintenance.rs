@@ -88,7 +88,8 @@ async fn are_own(root: &Root, viewer: &Viewer, labels: &Selector) -> Result<bool
     if labels.is_within(&viewer.only) {
         return Ok(true);
     }
-    let (catalog, only, labels) = (root.glance(|state| state.shared_catalog()).await, viewer.only.clone(), labels.clone());
+    let (catalog, only, labels) =
+        (root.glance(|state| state.shared_catalog()).await, viewer.only.clone(), labels.clone());
     let all_are = move || {
         let (is_own, mut held) = (catalog.having(&only.0), labels.sensors(&catalog).peekable());
         held.peek().is_some() && held.all(|(depot, no)| is_own(depot, no))
