@@ -26,7 +26,7 @@ function period({ from = "", to = "" }) {
 /** @param {Record<string, string>} times */
 async function download(times) {
   const reply = await request(`audit/fields?${new URLSearchParams(times)}`, { signal: new AbortController().signal });
-  const href = URL.createObjectURL(await reply.blob());
+  const href = URL.createObjectURL(await /** @type {Response} */ (reply).blob());
   Object.assign(document.createElement("a"), { href, download: "audit.csv" }).click();
   URL.revokeObjectURL(href);
 }
@@ -40,8 +40,7 @@ const line = (it) => html`
 export function Audit({ at }) {
   const [problem, setProblem] = useState("");
   const fetched = useFetch("audit/newest", period(at), Math.floor((store.time ?? 0) / REFETCH_MS));
-  /** @type {{rows: Row[], has_more: boolean} | undefined} */
-  const data = fetched.data;
+  const { data } = /** @type {{data?: {rows: Row[], has_more: boolean}}} */ (fetched);
   /** @param {"from" | "to"} name */
   const date = (name) => html`
     <label>${name}${" "}
