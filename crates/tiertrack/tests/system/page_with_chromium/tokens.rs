@@ -43,7 +43,7 @@ fn an_auditor_reads_the_changes_between_two_dates_as_text() {
     let token =
         succeeded(network.cli("r1", &["token", "create", "qa", "--role", "audit", "--reason", "<b>yearly</b>"]));
     let mut page = sign_in(&network, token.trim());
-    page.see("nav", "audit");
+    page.see("nav", "Audit");
     go(&mut page, "#/audit?from=2001-01-01");
     page.see(".audit", "<b>yearly</b>");
     page.evaluate(
