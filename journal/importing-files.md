@@ -29,3 +29,21 @@ Only the chosen column was built. The others lost on a file that shows why.
 - Vendors' files from three public projects (msupply-foundation/temperature-sensor, ibot-geoecology/myClim, abazemore/dataloggergraphs) found what our own had not. We compared counts and first rows, not every value.
   Serial numbers under the headings were taken for readings without a time, which refused the file. `--sensor` took a column of UV light as the only one left. A table of marks that has the readings' own two headings would have been read as more readings. All three are mended. AM and PM in Czech are still refused.
 - Wrong guesses, caught on rereading: after lossy decoding, `Kök` ends in what looks like `°k`. `T1 (K)` may be a thermocouple's type. A column `unit` may name fridges from A to F. Each would have converted values, and each now has a test.
+
+## Speed and faults
+
+One run each, in a test build, on a machine with over three times as much work as cores.
+
+| Run | Wall | The command's processor time | Its memory |
+|---|---|---|---|
+| 1,000 rows, dry | 0.02 s | 0.01 s | 16 MB |
+| 10 million rows, to the preview | 13 s | 8.1 s | 42 MB |
+| The same, sent | 206 s | 11.2 s | 48 MB |
+
+Reading is 15 times as fast as the depot took them, so we left it alone. The root counted exactly 10 million. A hundred batches took 1.9 s each, which is about a hub's beat:
+we think, but have not shown, that each reply waits for the last batch to be reported. Batches of 250,000 are the next thing to try.
+
+At first the search for the order of dates read the whole of a file whose dates needed none. It now stops at the first row, and a later date that does need one is refused. That gain was not timed.
+
+A depot was killed during an import of 600,000. The command failed after about 8 s, and a second run had 200,000 duplicates. The root's count was exact.
+With 30 queries of 10 s windows, 50,000 readings amend 1.5 million rows. All were accepted, but under a budget of 417 bytes a second the depot was still stale a minute later, when we stopped.
