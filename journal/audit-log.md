@@ -28,3 +28,14 @@ It is a parameter of the URL, since `DELETE` has no body and the bodies of queri
 ## Room
 
 When the fields outgrow 64 MiB the oldest go, and their entries stay and say so. Dropping whole entries would have let a few large edits erase who had made a token.
+
+## Cost
+
+A relabel of 100,000 sensors at five depots, by `fleet apply`, on development builds and a busy machine, one run each. The earlier build was an hour older, so it differs in more than this.
+
+| | The root's processor time | Its peak memory |
+|---|---|---|
+| Without fields | 1.74 s | 225 MB |
+| With | 2.28 s | 247 MB |
+
+That has both the trial and the change. `tiertrack audit` gave its 100,000 rows in 0.15 s, and the entry takes under 0.8 MB. A release build, and edits near the largest that the roots take, have not been measured.
