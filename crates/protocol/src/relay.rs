@@ -4,7 +4,7 @@
 //! repeats anything. The depot that asks has the readings on its disk, and asks again until each is dealt with.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, MAX_VALUE, MessageId, Reading, SensorNo, Stamp, Time, Version};
+use tiertrack_query::{Age, DepotId, MAX_VALUE, MessageId, Reading, SensorNo, Stamp, Time, Version};
 pub use tiertrack_series::Point;
 use tiertrack_series::{Decoder, Encoder};
 
@@ -12,7 +12,7 @@ use crate::claims::{self, Claims};
 use crate::lists::{ListDifference, ListDigests};
 use crate::notes::{self, DepotNote};
 use crate::signing::{Author, Hash, Notary, Purpose, Signature, hash_of, is_of_usual_size};
-use crate::twins::{Age, Untimed};
+use crate::twins::Untimed;
 use crate::validate::LONGEST_NAME;
 use crate::{Cursor, END_OF_TIME};
 

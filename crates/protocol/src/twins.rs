@@ -1,13 +1,12 @@
 //! Pairs the readings that two depots may have made of one broker's message without a time.
 //!
-//! Each depot knows only between which times the message was published: from when it had last emptied its queue, to when it dated it.
+//! Each depot knows only between which times the message was published: from when it last knew its broker to have nothing for it, to when it dated it.
 //! Two equal messages whose spans meet are one message if the broker is shared. They are two if each depot has its own, and no node can
 //! tell which it is.
 
 use std::collections::{BTreeMap, HashMap};
 
-use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, MessageId, Stamp, TWINS_WITHIN, Time};
+use tiertrack_query::{Age, DepotId, MessageId, Stamp, Time};
 
 /// What another depot can know a broker's message without a time by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,38 +23,19 @@ impl Untimed {
     pub fn of(stamp: &Stamp, peer: DepotId) -> Option<Untimed> {
         let (MessageId::Delivery { hash, .. } | MessageId::Passed { hash, .. }) = stamp.id else { return None };
         let is_yours = matches!(stamp.id, MessageId::Passed { from, .. } if from == peer);
-        let age = stamp.waited_from().map_or(Age::Fresh, Age::Since);
-        Some(Untimed { hash: hash.wrapping_add(stamp.place as u16), age, is_yours })
+        Some(Untimed { hash: hash.wrapping_add(stamp.place as u16), age: stamp.age(), is_yours })
     }
 
     /// The id that it is logged with, once this depot has passed it on.
     pub fn passed_by(self, from: DepotId) -> MessageId {
-        let waited_from = if let Age::Since(time) = self.age { Some(time) } else { None };
-        MessageId::Passed { from, hash: self.hash, waited_from }
+        MessageId::Passed { from, hash: self.hash, age: self.age }
     }
 }
 
-/// Whether two depots' readings that were dated within [`TWINS_WITHIN`] are of one message. A device cannot be at two sites in that time.
+/// Whether two depots' readings that were dated within half a second are of one message. A device cannot be at two sites in that time.
 pub fn are_twins((value, one): (i64, Option<Untimed>), (other_value, other): (i64, Option<Untimed>)) -> bool {
-    let are_fresh = one.into_iter().chain(other).all(|it| it.age == Age::Fresh && !it.is_yours);
-    are_fresh && (value == other_value || one.is_some() && one == other)
-}
-
-/// When it was published.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Age {
-    /// Just as it was dated.
-    Fresh,
-    /// At any time from this until then.
-    Since(Time),
-}
-
-impl Age {
-    /// The earliest time that another depot can have given to a message which was dated at this one.
-    pub fn earliest(self, time: Time) -> Time {
-        let published = if let Age::Since(from) = self { from.min(time) } else { time };
-        published.saturating_sub(TWINS_WITHIN)
-    }
+    let are_prompt = one.into_iter().chain(other).all(|it| !it.age.is_queued() && !it.is_yours);
+    are_prompt && (value == other_value || one.zip(other).is_some_and(|(one, other)| one.hash == other.hash))
 }
 
 /// One sensor's readings at one depot that have yet to be paired. By hash and time, each has its [`Age::earliest`].

@@ -30,18 +30,54 @@ pub enum MessageId {
     /// A broker's packet id and a hash of the message, where that states a time.
     Packet { id: u16, hash: u16 },
     /// The same where it states none. It came at `at`, when the broker was known to be done with all that had come by `settled_to`. If it
-    /// `is_marked` as a repeat, its first sending may have come at any time between. One from the broker's queue may have been published at
-    /// any time since `queued_from`.
-    Delivery { id: u16, hash: u16, is_marked: bool, settled_to: Time, at: Time, queued_from: Option<Time> },
+    /// `is_marked` as a repeat, its first sending may have come at any time between.
+    Delivery { id: u16, hash: u16, is_marked: bool, settled_to: Time, at: Time, age: Age },
     /// A delivery to another depot, which has passed its reading on. It tells no repeat, but a third depot may have taken the message too.
-    Passed { from: DepotId, hash: u16, waited_from: Option<Time> },
+    Passed { from: DepotId, hash: u16, age: Age },
+}
+
+/// When a broker's message was published.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Age {
+    /// Just as it came.
+    Fresh,
+    /// At any time from this until then. It came from a queue.
+    Since(Time),
+    /// The same, though nothing shows that it waited. The link to the broker may have stalled.
+    Unsure(Time),
+}
+
+impl Age {
+    pub fn waited_from(self) -> Option<Time> {
+        match self {
+            Age::Fresh => None,
+            Age::Since(from) | Age::Unsure(from) => Some(from),
+        }
+    }
+
+    pub fn is_queued(self) -> bool {
+        matches!(self, Age::Since(_))
+    }
+
+    pub fn map(self, change: impl FnOnce(Time) -> Time) -> Age {
+        match self {
+            Age::Fresh => Age::Fresh,
+            Age::Since(from) => Age::Since(change(from)),
+            Age::Unsure(from) => Age::Unsure(change(from)),
+        }
+    }
+
+    /// The earliest time that another depot can have given to a message which was dated at this one.
+    pub fn earliest(self, time: Time) -> Time {
+        self.waited_from().map_or(time, |from| from.min(time)).saturating_sub(TWINS_WITHIN)
+    }
 }
 
 impl MessageId {
     /// For a message without a time to which its sender gave no id. `number` must tell it from any other that came `at` this time.
     pub fn drawn(number: u32, at: Time) -> MessageId {
         let (id, hash) = (number as u16, (number >> 16) as u16);
-        MessageId::Delivery { id, hash, is_marked: false, settled_to: 0, at, queued_from: None }
+        MessageId::Delivery { id, hash, is_marked: false, settled_to: 0, at, age: Age::Fresh }
     }
 
     /// Whether it tells a repeat that another mapping has made another value of. A frame's does only if its bytes were given.
@@ -127,21 +163,21 @@ impl Stamp {
         }
     }
 
-    /// For a broker's message that waited, there or in the depot, before it was dated: the earliest that it can have been published.
-    pub fn waited_from(&self) -> Option<Time> {
-        let from = match self.id {
-            MessageId::Delivery { at, queued_from, .. } => {
-                queued_from.or((self.time.saturating_sub(at) > TWINS_WITHIN).then_some(at))
+    /// That of its message when it was dated, which may have waited in the depot too. Any but a broker's is fresh.
+    pub fn age(&self) -> Age {
+        let age = match self.id {
+            MessageId::Delivery { at, age, .. } if self.time.saturating_sub(at) > TWINS_WITHIN => {
+                Age::Since(age.waited_from().unwrap_or(at))
             }
-            MessageId::Passed { waited_from, .. } => waited_from,
-            _ => None,
+            MessageId::Delivery { age, .. } | MessageId::Passed { age, .. } => age,
+            _ => Age::Fresh,
         };
-        from.map(|it| it.clamp(0, self.time.max(0)))
+        age.map(|it| it.clamp(0, self.time.max(0)))
     }
 
     /// As [`Stamp::reach`], at another depot. That may have been sent the message at once, while it waited for this one.
     pub fn reach_across_moves(&self) -> Millis {
-        self.reach().saturating_add(self.waited_from().map_or(0, |from| self.time.saturating_sub(from)))
+        self.reach().saturating_add(self.age().waited_from().map_or(0, |from| self.time.saturating_sub(from)))
     }
 
     /// Whether the two are of the same reading in one message, given that they are of one sensor.

@@ -1,6 +1,6 @@
 //! Codes each stamp against the one before it. What is left is mostly the hashes in its id.
 
-use tiertrack_query::{MessageId, Stamp, Time};
+use tiertrack_query::{Age, MessageId, Stamp, Time};
 use tiertrack_range::RangeCoder;
 use tiertrack_range::adaptive::{Integers, Odds};
 
@@ -16,10 +16,11 @@ pub(crate) struct StampCoder {
     frame_count: Integers,
     /// From a delivery's log time to its `at`, and from there to its `settled_to`.
     span: [Field; 2],
+    may_have_waited: Odds,
     is_queued: Odds,
-    /// A whole queue has one `queued_from`.
-    queue_step: Field,
-    last_queue: Time,
+    /// A whole queue has one age.
+    wait_step: Field,
+    waited_from: Time,
     sender: Field,
     /// These two by whether the id is the last one's.
     sensor: [Field; 2],
@@ -67,9 +68,9 @@ impl StampCoder {
             }
             MessageId::Passed { from, hash, .. } => (6, from.into(), hash.into(), (0, 0)),
         };
-        let queued_from = match given {
-            MessageId::Delivery { queued_from: from, .. } | MessageId::Passed { waited_from: from, .. } => from,
-            _ => None,
+        let age = match given {
+            MessageId::Delivery { age, .. } | MessageId::Passed { age, .. } => age,
+            _ => Age::Fresh,
         };
         match self.kind.code(coder, kind) {
             1 => MessageId::Key { key: plain(coder, number, 8), body: plain(coder, hash.into(), 4) as u32 },
@@ -86,23 +87,24 @@ impl StampCoder {
                 }
                 let at = against(&mut self.span[0], coder, logged_at, at);
                 let settled_to = if kind == 7 { 0 } else { against(&mut self.span[1], coder, at, settled_to) };
-                let queued_from = self.code_queue(coder, queued_from);
-                MessageId::Delivery { id, hash, is_marked: kind == 5, settled_to, at, queued_from }
+                MessageId::Delivery { id, hash, is_marked: kind == 5, settled_to, at, age: self.code_age(coder, age) }
             }
             6 => MessageId::Passed {
                 from: self.sender.code(coder, number as i64) as u32,
                 hash: plain(coder, hash.into(), 2) as u16,
-                waited_from: self.code_queue(coder, queued_from),
+                age: self.code_age(coder, age),
             },
             _ => MessageId::None,
         }
     }
 
-    fn code_queue(&mut self, coder: &mut RangeCoder, from: Option<Time>) -> Option<Time> {
-        self.is_queued.code(coder, from.is_some()).then(|| {
-            self.last_queue = against(&mut self.queue_step, coder, self.last_queue, from.unwrap_or(0));
-            self.last_queue
-        })
+    fn code_age(&mut self, coder: &mut RangeCoder, given: Age) -> Age {
+        if !self.may_have_waited.code(coder, given != Age::Fresh) {
+            return Age::Fresh;
+        }
+        self.waited_from = against(&mut self.wait_step, coder, self.waited_from, given.waited_from().unwrap_or(0));
+        let is_queued = self.is_queued.code(coder, given.is_queued());
+        if is_queued { Age::Since(self.waited_from) } else { Age::Unsure(self.waited_from) }
     }
 }
 
@@ -163,15 +165,16 @@ mod tests {
                     is_marked: false,
                     settled_to: at - 1 - (hash >> 53) as Time,
                     at,
-                    queued_from: (id % 1000 < 100).then_some(1_800_000_000_000 + Time::from(id / 1000)),
+                    age: match id % 1000 {
+                        0..100 => Age::Since(1_800_000_000_000 + Time::from(id / 1000)),
+                        100..500 => Age::Unsure(at - 501 - (hash >> 54) as Time),
+                        _ => Age::Fresh,
+                    },
                 },
                 false,
             ),
             bytes_for_each(|no, at, hash| MessageId::drawn(u32::from(no) | (hash as u32) << 16, at), false),
-            bytes_for_each(
-                |_, _, hash| MessageId::Passed { from: 900, hash: hash as u16, waited_from: Some(7) },
-                false,
-            ),
+            bytes_for_each(|_, _, hash| MessageId::Passed { from: 900, hash: hash as u16, age: Age::Since(7) }, false),
         ];
         println!("{costs:.1?}");
         assert!(costs.iter().all(|&bytes| bytes < 16.0), "{costs:?}");

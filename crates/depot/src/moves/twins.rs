@@ -9,8 +9,8 @@ use std::io;
 use std::ops::Range;
 
 use tiertrack_protocol::relay::Point;
-use tiertrack_protocol::twins::{Age, Unpaired, Untimed, are_twins};
-use tiertrack_query::{DepotId, Log, MessageId, Stamp, TWINS_WITHIN, Time, gap_in};
+use tiertrack_protocol::twins::{Unpaired, Untimed, are_twins};
+use tiertrack_query::{Age, DepotId, Log, MessageId, Stamp, TWINS_WITHIN, Time, gap_in};
 
 use crate::Depot;
 use crate::stamps::StampReader;

@@ -6,7 +6,7 @@
 use std::io;
 
 use tiertrack_protocol::Now;
-use tiertrack_query::{Found, Gap, Log, MessageId, Millis, SensorNo, Stamp, Time};
+use tiertrack_query::{Age, Found, Gap, Log, MessageId, Millis, SensorNo, Stamp, Time};
 
 use super::Dater;
 use crate::{Depot, Incoming, IntakeError};
@@ -53,7 +53,7 @@ impl<L: Log> Dater<'_, L> {
         sensor: &str,
         mut id: MessageId,
     ) -> io::Result<MessageId> {
-        let MessageId::Delivery { queued_from: Some(from), at, .. } = &mut id else { return Ok(id) };
+        let MessageId::Delivery { age: Age::Since(from), at, .. } = &mut id else { return Ok(id) };
         let Some(last) =
             self.depot.last_time_of(sensor).filter(|last| last < at && self.depot.latest_stay(sensor).is_some())
         else {
@@ -61,7 +61,7 @@ impl<L: Log> Dater<'_, L> {
         };
         if !self.published_from.contains_key(&name) {
             let stamp = self.own_stamps.of(self.depot, sensor, last)?;
-            self.published_from.insert(name, stamp.and_then(|it| it.waited_from()).unwrap_or(last));
+            self.published_from.insert(name, stamp.and_then(|it| it.age().waited_from()).unwrap_or(last));
         }
         *from = self.published_from[&name].max(*from);
         Ok(id)

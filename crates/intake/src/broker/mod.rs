@@ -7,6 +7,7 @@ pub mod backlog;
 pub mod copies;
 pub(crate) mod former;
 pub(crate) mod redeliveries;
+mod saving;
 
 use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::io;
@@ -93,7 +94,8 @@ impl Listener {
     /// Catches up with the depot's config.
     pub fn follow(&mut self, vocabulary: &Arc<Vocabulary>, now: Time) {
         self.former.follow(vocabulary, &self.filters, now);
-        self.redeliveries.follow_moves(vocabulary.mappings.may_date_on_arrival().then_some(vocabulary.last_moved_at));
+        let last_move = vocabulary.mappings.may_date_on_arrival().then_some(vocabulary.last_moved_at);
+        self.redeliveries.saving.follow_moves(last_move);
     }
 
     /// Call, and save, before the broker is asked for anything. What such a filter brings is then never taken for the depot's own JSON.
@@ -169,7 +171,12 @@ impl Listener {
                 Err(why) => malformed.push((troubles[source].insert(why).clone(), excerpt())),
             }
         }
-        if batch.may_be_redated() || messages.iter().any(|it| it.passed_over.has_undated) {
+        let has_undated = messages.iter().any(|it| it.passed_over.has_undated)
+            || batch.may_be_redated() && batch.readings().any(|it| batch.is_undated(it.0));
+        if has_undated {
+            self.redeliveries.saving.note_undated(now);
+        }
+        if has_undated || batch.may_be_redated() {
             self.redeliveries.note_use();
         }
         let is_doubted = |it: &Message| it.ids.may_be_copy && it.items.clone().any(|index| batch.is_undated(index));

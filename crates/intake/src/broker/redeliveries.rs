@@ -11,19 +11,18 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{MessageId, Millis, TWINS_WITHIN, Time};
+use tiertrack_query::{Age, MessageId, Time};
 
 use super::Publication;
 use super::backlog::Backlog;
 use super::copies::{Filters, Originals, Unnamed};
+use super::saving::Saving;
 use crate::Files;
 use crate::delivery::Ids;
 
 pub const FILE: &str = "mqtt-session";
 /// Equal messages under one packet id are counted among the last so many, or twice as many.
 const MOST_COUNTED: usize = 4096;
-/// How far the depot has caught up is saved this often, and once it is past a move. After a crash, a queue seems so much older.
-const BACKLOG_SAVED_EVERY: Millis = 60_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Saved {
@@ -98,9 +97,7 @@ pub struct Redeliveries {
     has_unsaved_verdicts: bool,
     is_outdated: bool,
     has_aged: bool,
-    /// How far the saved backlog has caught up, and the time past which it should be, if any message may lack a time.
-    saved_to: Time,
-    to_be_saved_past: Option<Time>,
+    pub(super) saving: Saving,
     /// It pings once that would show it to have caught up past this.
     wanted_past: Time,
 }
@@ -110,8 +107,8 @@ impl Redeliveries {
         let saved = files.read(FILE)?.and_then(|file| postcard::from_bytes::<Saved>(checked(&file)?).ok());
         let (is_in_use, saved) = (saved.is_some(), saved.unwrap_or_default());
         let earliest = saved.ids_settled_to.values().fold(saved.settled_to, |a, &b| a.max(b)) + 1;
-        let saved_to = saved.backlog.caught_up_to();
-        Ok(Redeliveries { saved, earliest, is_in_use, saved_to, ..Redeliveries::default() })
+        let saving = Saving::new(saved.backlog.caught_up_to());
+        Ok(Redeliveries { saved, earliest, is_in_use, saving, ..Redeliveries::default() })
     }
 
     pub fn connected(&mut self, is_resumed: bool, now: Time) {
@@ -133,11 +130,6 @@ impl Redeliveries {
         self.wanted_past = time;
     }
 
-    /// Call with the time of the depot's last move, or zero, if any message may lack a time.
-    pub(super) fn follow_moves(&mut self, last: Option<Time>) {
-        self.to_be_saved_past = last.map(|it| it + TWINS_WITHIN);
-    }
-
     pub fn reuses_ids(&self) -> bool {
         self.saved.reuses_ids
     }
@@ -148,14 +140,17 @@ impl Redeliveries {
         let unless_copy = |ids: Ids, is_copy: bool| {
             (!is_copy || filters.ids.is_empty()).then_some(Ids { may_be_copy: is_copy, ..ids })
         };
-        let (queued_from, checksum) = (self.saved.backlog.came(now), checksum_of(&message.topic, &message.payload));
+        let age = self.saved.backlog.came(message.packet_id.is_some(), now);
+        let checksum = checksum_of(&message.topic, &message.payload);
+        // A stall holds back a message and its copies alike.
+        let times = |age| (if let Age::Since(from) = age { from } else { now }, now);
         let Some(id) = message.packet_id else {
             // It never comes again, but another depot may have been sent it too. No broker has kept it from before this connection.
             let Connection { began_at, unnumbered: id, .. } = &mut self.connection;
-            let (queued_from, hash) = (queued_from.map(|it| it.max(*began_at)), short(checksum));
+            let (age, hash) = (age.map(|it| it.max(*began_at)), short(checksum));
             *id = id.wrapping_sub(1);
-            let untimed = MessageId::Delivery { id: *id, hash, is_marked: false, settled_to: 0, at: now, queued_from };
-            let is_copy = self.saved.is_copy(message, filters, (queued_from.unwrap_or(now), now));
+            let untimed = MessageId::Delivery { id: *id, hash, is_marked: false, settled_to: 0, at: now, age };
+            let is_copy = self.saved.is_copy(message, filters, times(age));
             return unless_copy(Ids { untimed, ..Ids::default() }, is_copy);
         };
         let (at, Redeliveries { saved, connection, .. }) = (now.max(self.earliest), &mut *self);
@@ -178,7 +173,7 @@ impl Redeliveries {
         let own = saved.ids_settled_to.get(&id).filter(|_| is_marked);
         let settled_to = own.map_or(saved.settled_to, |&it| it.max(saved.settled_to));
         let known = saved.verdicts.remove(&id).filter(|it| is_marked && it.0 == checksum && it.1 > settled_to);
-        let judge = || saved.is_copy(message, filters, (queued_from.unwrap_or(now), now));
+        let judge = || saved.is_copy(message, filters, times(age));
         let verdict = known.map(|it| it.2).or_else(|| filters.may_overlap().then(judge));
         saved.verdicts.extend(verdict.map(|is_copy| (id, (checksum, at, is_copy))));
         self.has_unsaved_verdicts |= verdict.is_some();
@@ -186,7 +181,7 @@ impl Redeliveries {
         self.earliest = at;
         let hash = short(checksum);
         let timed = MessageId::Packet { id, hash: hash.wrapping_add(count) };
-        let untimed = MessageId::Delivery { id, hash, is_marked, settled_to, at, queued_from };
+        let untimed = MessageId::Delivery { id, hash, is_marked, settled_to, at, age };
         unless_copy(Ids { timed, untimed, may_be_copy: false }, verdict == Some(true))
     }
 
@@ -206,7 +201,8 @@ impl Redeliveries {
 
     pub fn wants_ping(&self, now: Time) -> bool {
         let Connection { wants_ping, unsettled, pings_sent, pings_answered, .. } = &self.connection;
-        let mut wanted = self.to_be_saved_past.into_iter().chain([self.wanted_past]);
+        let fresh_past = self.saved.backlog.fresh_past().filter(|_| self.saving.matters());
+        let mut wanted = self.saving.targets().chain(fresh_past).chain([self.wanted_past]);
         *wants_ping && unsettled.back().is_some_and(|it| it.0 > *pings_sent)
             || pings_answered == pings_sent && wanted.any(|it| self.saved.backlog.wants_ping(now, it))
     }
@@ -246,9 +242,8 @@ impl Redeliveries {
 
     /// What is settled matters at once only if the broker uses ids again at once. Another takes thousands of messages to come round.
     pub fn needs_tidying(&self) -> bool {
-        let (saved, to) = (self.saved_to, self.caught_up_to());
         self.is_in_use && self.is_outdated && (self.saved.reuses_ids || self.has_aged)
-            || self.to_be_saved_past.is_some_and(|it| (saved..to).contains(&it) || to > saved + BACKLOG_SAVED_EVERY)
+            || self.saving.is_due(self.caught_up_to())
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -257,7 +252,8 @@ impl Redeliveries {
 
     /// A failure to tidy is put right by the next save.
     pub fn note_save(&mut self, has_worked: bool) {
-        (self.is_outdated, self.has_aged, self.saved_to) = (false, false, self.caught_up_to());
+        (self.is_outdated, self.has_aged) = (false, false);
+        self.saving.note_saved(self.caught_up_to());
         self.has_unsaved_verdicts &= !has_worked;
     }
 }
@@ -336,7 +332,7 @@ mod tests {
     fn a_message_at_qos_0_is_no_repeat_and_has_waited_only_on_this_connection() {
         let mut known = after_a_restart(&Redeliveries::default());
         let [first, second] = [(); 2].map(|()| stamp(&mut known, Publication { packet_id: None, ..pulse(0, false) }));
-        assert!(!first.is_of_same(&second) && Stamp { time: 9000, ..first }.waited_from() == Some(2000));
+        assert!(!first.is_of_same(&second) && Stamp { time: 9000, ..first }.age() == Age::Since(2000));
     }
 
     #[test]

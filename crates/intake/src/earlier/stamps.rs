@@ -5,7 +5,7 @@ use std::io;
 
 use serde::Deserialize;
 use tiertrack_depot::Depot;
-use tiertrack_query::{DatedRun, KeyedRequest, Log, MAX_BATCH, MessageId, Millis, SensorNo, Stamp, Time};
+use tiertrack_query::{Age, DatedRun, KeyedRequest, Log, MAX_BATCH, MessageId, Millis, SensorNo, Stamp, Time};
 
 use super::records;
 use crate::Files;
@@ -98,7 +98,7 @@ pub fn read<L: Log>(files: &dyn Files, depot: &Depot<L>) -> io::Result<Vec<Stamp
     for (no, (&id, (checksum, times))) in messages.iter().enumerate() {
         let (hash, mut places) = (short(*checksum), HashMap::<SensorNo, u32>::new());
         // It came before anything is settled.
-        let untimed = MessageId::Delivery { id, hash, is_marked: false, settled_to: 0, at: 1, queued_from: None };
+        let untimed = MessageId::Delivery { id, hash, is_marked: false, settled_to: 0, at: 1, age: Age::Fresh };
         for (index, &time) in times.iter().enumerate() {
             let name = more.get(no).and_then(|it| it.0.get(index));
             let is_named = |sensor: &&tiertrack_query::Sensor| {

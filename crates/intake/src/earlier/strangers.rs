@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 
 use serde::Deserialize;
-use tiertrack_query::{Layout, MessageId, SensorNo, Time, Version};
+use tiertrack_query::{Age, Layout, MessageId, SensorNo, Time, Version};
 
 use super::{records, stamps};
 use crate::broker::redeliveries::{checksum_of, short};
@@ -123,7 +123,7 @@ fn ids_of(message: &Message, keys: &HashMap<u64, (u64, u32)>, counts: &mut HashM
                 is_marked: false,
                 settled_to: 0,
                 at: message.time.unwrap_or(0),
-                queued_from: None,
+                age: Age::Fresh,
             };
             Ids { timed: MessageId::Packet { id, hash: hash.wrapping_add(count) }, untimed, may_be_copy: false }
         }

@@ -42,6 +42,10 @@ impl Broker {
         self.session.queue.push_back(Queued { message, topic, payload, id: None, is_sent_on_this_connection: false });
     }
 
+    pub fn take_queue(&mut self) -> VecDeque<Queued> {
+        std::mem::take(&mut self.session.queue)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.session.queue.is_empty()
     }

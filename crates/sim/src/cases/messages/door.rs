@@ -6,9 +6,12 @@ use tiertrack_depot::{IntakeError, Receipt};
 use tiertrack_intake::broker::copies::Filters;
 use tiertrack_intake::broker::{Listener, Publication, Received};
 use tiertrack_intake::{Delivery, Files, Form, Intake, MemoryFiles};
+use tiertrack_query::{Millis, Time, Version};
 
 use crate::clock::Instant;
 use crate::site::Site;
+
+const PING_EVERY: Millis = 15_000;
 
 #[derive(Default)]
 pub struct Door {
@@ -17,6 +20,10 @@ pub struct Door {
     running: Option<(u64, Intake, Listener)>,
     /// What has come from its broker, and has yet to be taken. `None` while it is not connected.
     pub held: Option<Vec<(usize, Received)>>,
+    /// Of its pings.
+    unanswered: usize,
+    pinged_at: Time,
+    queue_taken: Version,
 }
 
 impl Door {
@@ -65,7 +72,7 @@ impl Door {
     pub fn connect(&mut self, site: &Site, at: Instant) {
         if let (Some((_, _, listener)), Some(depot)) = (&mut self.running, &site.process) {
             listener.redeliveries.connected(true, depot.date(site.clock.now(at)));
-            self.held = Some(Vec::new());
+            (self.held, self.unanswered) = (Some(Vec::new()), 0);
         }
     }
 
@@ -102,16 +109,34 @@ impl Door {
             .collect())
     }
 
-    /// A ping goes after the acknowledgements, and is answered. The broker has nothing more if it `is_quiet`.
-    pub fn ping(&mut self, site: &mut Site, at: Instant, is_quiet: bool) {
-        if let (Some((_, intake, listener)), Some(depot)) = (&mut self.running, &mut site.process) {
-            let now = depot.date(site.clock.now(at));
-            listener.redeliveries.ping_sent(now);
-            listener.redeliveries.ping_answered(now);
+    /// Whether the daemon would ping now.
+    pub fn wants_ping(&mut self, site: &Site, at: Instant) -> bool {
+        let (Some((_, intake, listener)), Some(depot)) = (&mut self.running, &site.process) else { return false };
+        let now = depot.date(site.clock.now(at));
+        listener.redeliveries.catch_up_past(depot.awaits_broker_to().unwrap_or(0));
+        listener.redeliveries.wants_ping(now)
+            || self.unanswered == 0
+                && (now >= self.pinged_at + PING_EVERY || self.queue_taken < intake.vocabulary().last_move)
+    }
+
+    /// It goes after the acknowledgements.
+    pub fn ping(&mut self, site: &Site, at: Instant) {
+        if let (Some((_, _, listener)), Some(depot)) = (&mut self.running, &site.process) {
+            (self.unanswered, self.pinged_at) = (self.unanswered + 1, depot.date(site.clock.now(at)));
+            listener.redeliveries.ping_sent(self.pinged_at);
+        }
+    }
+
+    /// The broker has nothing more if it `is_quiet`.
+    pub fn answer_pings(&mut self, site: &mut Site, at: Instant, is_quiet: bool) {
+        let (Some((_, intake, listener)), Some(depot)) = (&mut self.running, &mut site.process) else { return };
+        for _ in 0..std::mem::take(&mut self.unanswered) {
+            listener.redeliveries.ping_answered(depot.date(site.clock.now(at)));
             depot.note_caught_up(listener.redeliveries.caught_up_to());
             save(listener, &self.files);
             if is_quiet {
-                depot.note_queue_taken(intake.vocabulary().last_move);
+                self.queue_taken = intake.vocabulary().last_move;
+                depot.note_queue_taken(self.queue_taken);
             }
         }
     }

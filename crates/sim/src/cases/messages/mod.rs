@@ -12,6 +12,8 @@ mod scene;
 mod two_depots;
 mod two_disks;
 
+use std::ops::Range;
+
 use anyhow::Result;
 use fastrand::Rng;
 use rayon::prelude::*;
@@ -30,8 +32,8 @@ struct Harshness {
     crashes_brokers: bool,
 }
 
-/// Each has lost or doubled a message, and is run beside any others.
-const ONCE_FAILED: [u64; 5] = [117, 284, 502, 523, 605];
+/// Each has lost or doubled a message, or was wrongly said to, and is run beside any others.
+const ONCE_FAILED: [u64; 6] = [117, 250, 284, 502, 523, 605];
 
 fn run(seed: u64) -> Result<()> {
     let rng = &mut Rng::with_seed(seed);
@@ -116,11 +118,15 @@ fn disturb(scene: &mut Scene, harshness: &Harshness) -> Result<()> {
     }
 }
 
+fn seeds(by_default: &str) -> Range<u64> {
+    let chosen = std::env::var("MESSAGE_SEEDS").unwrap_or_else(|_| by_default.to_owned());
+    let (first, last) = chosen.split_once("..").expect("the seeds are FIRST..LAST");
+    first.parse().unwrap()..last.parse().unwrap()
+}
+
 #[test]
 fn each_message_counts_once_and_in_its_place_whatever_befalls_its_depots() {
-    let chosen = std::env::var("MESSAGE_SEEDS").unwrap_or_else(|_| "0..100".to_owned());
-    let (first, last) = chosen.split_once("..").expect("the seeds are FIRST..LAST");
-    let seeds = (first.parse::<u64>().unwrap()..last.parse().unwrap()).into_par_iter().chain(ONCE_FAILED);
+    let seeds = seeds("0..100").into_par_iter().chain(ONCE_FAILED);
     let failures: Vec<_> =
         seeds.filter_map(|seed| run(seed).err().map(|error| format!("seed {seed}: {error:.600}"))).collect();
     assert!(failures.is_empty(), "{} fail:\n{}", failures.len(), failures.join("\n"));

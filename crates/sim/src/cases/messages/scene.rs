@@ -49,6 +49,8 @@ pub struct Scene {
     pub off_broker: Option<usize>,
     /// This one's connection to its broker stands, and carries nothing.
     pub stalled: Option<usize>,
+    /// A ping takes a tick, and goes only when the daemon would send one. Otherwise they go all the time.
+    pub are_brokers_far: bool,
     has_branches: bool,
     /// When each depot last came to its broker.
     connected_at: [Time; DEPOTS],
@@ -58,8 +60,8 @@ pub struct Scene {
     requests: Vec<Request>,
     /// By message, each machine that has acknowledged it, and whether that has since lost its disk.
     holders: BTreeMap<usize, Vec<Node>>,
-    /// The requests that came again to a depot which had yet to hear of their devices, and when.
-    kept_repeats: Vec<(usize, Time)>,
+    /// The messages that came to a depot which had yet to hear of their devices, each with that depot and when.
+    kept: Vec<(usize, Option<usize>, Time)>,
     /// Where each way's device is heard, whether or not it is in the fleet.
     sites: [usize; WAYS.len()],
 }
@@ -83,13 +85,14 @@ impl Scene {
             shares_untimed: false,
             off_broker: None,
             stalled: None,
+            are_brokers_far: false,
             has_branches: false,
             connected_at: [0; DEPOTS],
             placings,
             messages,
             requests,
             holders,
-            kept_repeats: Vec::new(),
+            kept: Vec::new(),
             sites,
         };
         scene.apply(placing)?;
@@ -300,6 +303,9 @@ impl Scene {
         if !is_open {
             return Ok(());
         }
+        if !is_stalled && self.door(node).held.is_some() {
+            self.answer_pings(depot);
+        }
         let held = Vec::from_iter(self.door(node).held.iter().flatten().map(|it| it.0));
         let known = Vec::from_iter(held.iter().map(|&no| self.doors[&node].has(&self.messages[no].way.sensor())));
         let taken = self.doors.entry(node).or_default().take_held(self.world.site_mut(node), at);
@@ -322,11 +328,22 @@ impl Scene {
                 self.note_acknowledgement(message, node, is_dead_letter);
             }
         }
-        if self.door(node).held.as_ref().is_some_and(Vec::is_empty) && !is_stalled && self.rng.bool() {
-            let is_quiet = self.brokers[depot].is_empty();
-            self.doors.entry(node).or_default().ping(self.world.site_mut(node), at, is_quiet);
+        let (door, site) = (self.doors.entry(node).or_default(), self.world.site(node));
+        if door.held.as_ref().is_some_and(Vec::is_empty)
+            && if self.are_brokers_far { door.wants_ping(site, at) } else { !is_stalled && self.rng.bool() }
+        {
+            door.ping(site, at);
+            // A broker that has more sends that first.
+            if !self.are_brokers_far && self.brokers[depot].is_empty() {
+                self.answer_pings(depot);
+            }
         }
         Ok(())
+    }
+
+    fn answer_pings(&mut self, depot: usize) {
+        let (node, at, is_quiet) = (Node::Depot(depot), self.world.now, self.brokers[depot].is_empty());
+        self.doors.entry(node).or_default().answer_pings(self.world.site_mut(node), at, is_quiet);
     }
 
     /// What has been in force for a way's device, unless that has changed since shortly before `time`.
@@ -348,15 +365,27 @@ impl Scene {
         // A retirement takes effect when the depot hears of it.
         let heard = &self.world.site(node).log().tip().facts.heard;
         let was_unheard = heard.last().is_some_and(|it| it.0 >= sent_at);
-        let is_repeat = self.messages[no].arrived_at.is_some() && !way.is_by_broker();
-        self.kept_repeats.extend((is_repeat && !is_known).then_some((no, now)));
+        let may_be_passed_on = way.is_by_broker() && self.passes_to_one_that_has_it(node, &way.sensor());
+        self.kept.extend((!is_known).then_some((no, node.depot(), now)));
         let message = &mut self.messages[no];
-        message.may_count |= was_in_fleet || is_known || was_unheard;
+        message.may_count |= was_in_fleet || is_known || was_unheard || may_be_passed_on;
         if place.is_none_or(|it| node.depot() == Some(it.0)) {
             message.place =
                 if message.arrived_at.is_none() { place } else { message.place.filter(|_| message.place == place) };
             message.arrived_at.get_or_insert(now);
         }
+    }
+
+    /// Whether a sensor has left this depot for one whose log has yet to hear that it is retired. What that is sent still counts.
+    fn passes_to_one_that_has_it(&self, node: Node, sensor: &str) -> bool {
+        let layout = self.world.site(node).process.as_ref().and_then(|it| it.layout());
+        let stay = layout.and_then(|it| it.stays.iter().rfind(|stay| it.sensors[usize::from(*stay.0)].name == sensor));
+        stay.and_then(|it| it.1.left.as_ref()).is_some_and(|left| {
+            let depot = left.now_at.0 as usize;
+            let heard = self.world.sites[depot].log().tip().facts.heard.last().map_or(0, |it| it.1.fleet);
+            let sensors = &self.world.control.state.catalog().depots[depot].sensors;
+            sensors.iter().any(|it| it.name == sensor && it.is_working_in(heard))
+        })
     }
 
     fn note_acknowledgement(&mut self, no: usize, node: Node, is_rejected: bool) {
@@ -410,11 +439,12 @@ impl Scene {
 
     /// A change that follows a message closely was not known when that came.
     fn excuse_those_at_changes(&mut self) {
-        for &(no, came_at) in &self.kept_repeats {
-            let (way, sent_at) = (self.messages[no].way as usize, self.messages[no].sent_at);
-            let changes = self.placings.windows(2).filter(|it| it[0].1.devices[way] != it[1].1.devices[way]);
-            let times = Vec::from_iter(changes.map(|it| it[1].0).filter(|&it| it > sent_at - AROUND_A_CHANGE));
-            self.messages[no].may_count |= times.iter().any(|it| (came_at..came_at + AROUND_A_CHANGE).contains(it));
+        for &(no, depot, came_at) in &self.kept {
+            let way = self.messages[no].way as usize;
+            let puts_it_there = |(applied, placing): &(Time, Placing)| {
+                (came_at..came_at + AROUND_A_CHANGE).contains(applied) && placing.devices[way].map(|it| it.0) == depot
+            };
+            self.messages[no].may_count |= self.placings.iter().any(puts_it_there);
         }
         for message in &mut self.messages {
             let (way, at) = (message.way as usize, message.arrived_at.unwrap_or(message.sent_at));

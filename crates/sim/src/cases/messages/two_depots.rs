@@ -1,6 +1,14 @@
 //! One message that comes to both depots of a move.
 
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use rayon::prelude::*;
+use tiertrack_query::Millis;
+
 use super::super::pending::accept;
+use super::broker::Queued;
 use super::cases::all_at;
 use super::devices::{Placing, Way};
 use super::oracle::{counted_in, twins_at};
@@ -111,6 +119,15 @@ fn a_hub_that_answers_for_a_depot_finds_the_readings_of_a_sensor_that_has_come_b
     assert_eq!(counted_in(&scene.world, 1, scene.world.sites[1].log()).unwrap().len(), 1);
 }
 
+/// Sends a message, which the first depot gets a tick after the others. Two readings with one time would be one, whatever their stamps.
+fn send_unevenly(scene: &mut Scene) {
+    scene.send(Way::Untimed, 1, 0);
+    scene.stalled = Some(0);
+    scene.run_for(50).unwrap();
+    scene.stalled = None;
+    scene.run_for(150).unwrap();
+}
+
 /// The old depot is cut off, and loses its broker for a while. It passes on its queue first, which must leave the others their twins.
 #[test]
 fn a_stream_of_equal_messages_counts_once_though_some_waited_for_the_old_depot() {
@@ -120,22 +137,165 @@ fn a_stream_of_equal_messages_counts_once_though_some_waited_for_the_old_depot()
     scene.run_for(5000).unwrap();
     for no in 0..100 {
         scene.off_broker = (no >= 68).then_some(0);
-        scene.send(Way::Untimed, 1, 0);
-        scene.run_for(200).unwrap();
+        send_unevenly(&mut scene);
     }
     scene.off_broker = None;
     scene.run_for(30_000).and_then(|()| scene.finish()).unwrap();
     assert_eq!(tally(&scene), (100, 32));
 }
 
+/// The first depot and the second share a broker, and the devices are about to move.
+fn sharing(are_brokers_far: bool) -> Scene {
+    let mut scene = Scene::new(0, all_at(Some((0, 0)))).unwrap();
+    (scene.shares_untimed, scene.are_brokers_far) = (true, are_brokers_far);
+    scene
+}
+
+/// A door opens and shuts so many times, with this long after each.
+fn swing(scene: &mut Scene, times: usize, rest: Millis) {
+    for value in [1, 2].into_iter().cycle().take(2 * times) {
+        scene.send(Way::Untimed, value, 0);
+        scene.run_for(rest).unwrap();
+    }
+}
+
+/// More wait than the broker sends at once.
+#[test]
+fn a_message_counts_once_if_either_depots_link_to_their_broker_stalls_through_a_move() {
+    for (are_far, stalled) in [false, true].into_iter().flat_map(|far| [(far, 0), (far, 1)]) {
+        for cut_off in [None, Some(0), Some(1)] {
+            let mut scene = sharing(are_far);
+            swing(&mut scene, 1, 2000);
+            scene.stalled = Some(stalled);
+            cut_off.into_iter().for_each(|depot| scene.act(Action::cut(Node::Depot(depot), None)).unwrap());
+            swing(&mut scene, 4, 400);
+            scene.apply(all_at(Some((1, 0)))).and_then(|()| scene.run_for(3000)).unwrap();
+            swing(&mut scene, 4, 400);
+            scene.stalled = None;
+            scene.run_for(3000).and_then(|()| scene.finish()).unwrap();
+            assert_eq!(tally(&scene).0, 18, "{are_far} {stalled} {cut_off:?}");
+        }
+    }
+}
+
+#[test]
+fn nothing_waits_for_an_operator_at_a_far_broker_that_is_seldom_pinged() {
+    for cut_off in [None, Some(0), Some(1)] {
+        let mut scene = sharing(true);
+        cut_off.into_iter().for_each(|depot| scene.act(Action::cut(Node::Depot(depot), None)).unwrap());
+        swing(&mut scene, 2, 2000);
+        scene.apply(all_at(Some((1, 0)))).and_then(|()| scene.run_for(3000)).unwrap();
+        swing(&mut scene, 2, 2000);
+        scene.finish().unwrap();
+        assert_eq!(tally(&scene), (8, 0), "{cut_off:?}");
+    }
+}
+
+/// It has been sent the first ones before its crash, so they must make no twins of those from after the move.
+#[test]
+fn the_new_depots_crash_makes_twins_of_only_the_messages_that_waited_for_it() {
+    for are_far in [false, true] {
+        let mut scene = sharing(are_far);
+        swing(&mut scene, 5, 2000);
+        scene.act(Action::Kill { node: Node::Depot(1) }).unwrap();
+        swing(&mut scene, 1, 2000);
+        scene.apply(all_at(Some((1, 0)))).and_then(|()| scene.run_for(3000)).unwrap();
+        swing(&mut scene, 4, 2000);
+        scene.finish().unwrap();
+        assert_eq!(tally(&scene), (20, 2), "{are_far}");
+    }
+}
+
+/// A retirement takes effect at a depot when that hears of it. This message would have counted, had it come straight there.
+#[test]
+fn a_message_that_is_passed_on_counts_if_it_came_before_the_new_depot_heard_of_its_sensors_retirement() {
+    let mut scene = sharing(false);
+    scene.off_broker = Some(0);
+    scene.apply(all_at(Some((1, 0)))).and_then(|()| scene.run_for(4000)).unwrap();
+    scene.act(Action::cut(Node::Depot(1), None)).unwrap();
+    scene.apply(all_at(None)).and_then(|()| scene.run_for(4000)).unwrap();
+    scene.send(Way::Untimed, 1, 0);
+    scene.brokers[1].take_queue();
+    scene.off_broker = None;
+    scene.run_for(5000).and_then(|()| scene.finish()).unwrap();
+    assert_eq!(tally(&scene), (1, 0));
+}
+
+/// A door moves again and again, while depots crash, are cut off, or lose their broker. All are well for `rest` between two moves.
+fn door_tours(seed: u64, rest: Range<Millis>) -> Result<()> {
+    let (mut scene, rng) = (sharing(seed % 2 == 1), &mut Rng::with_seed(seed));
+    for _ in 0..6 {
+        let [from, to] = [scene.placing().devices[0].map_or(0, |it| it.0), rng.usize(0..DEPOTS)];
+        for depot in [from, to] {
+            match rng.u32(0..6) {
+                0 => scene.act(Action::Kill { node: Node::Depot(depot) })?,
+                1 => scene.act(Action::cut(Node::Depot(depot), None))?,
+                2 => scene.off_broker = Some(depot),
+                3 => scene.stalled = Some(depot),
+                _ => {}
+            }
+        }
+        swing(&mut scene, rng.usize(0..3), 2000);
+        scene.apply(all_at(Some((to, 0)))).and_then(|()| scene.run_for(3000))?;
+        swing(&mut scene, rng.usize(0..3), 2000);
+        (scene.off_broker, scene.stalled) = (None, None);
+        for node in [from, to].map(Node::Depot) {
+            scene.act(Action::Start { node }).and_then(|()| scene.act(Action::Mend { node }))?;
+        }
+        scene.run_for(rng.i64(rest.clone()))?;
+        swing(&mut scene, rng.usize(0..3), 2000);
+    }
+    scene.finish()?;
+    let (counted, sent) = (tally(&scene).0, scene.messages.len());
+    ensure!(counted == sent, "{counted} count of {sent}");
+    Ok(())
+}
+
+/// Each depot has saved a later time than the last queue's, before the next begins.
+#[test]
+fn a_doors_twins_at_a_shared_broker_have_all_counted_if_outages_are_minutes_apart() {
+    let failure = |seed| door_tours(seed, 90_000..100_000).err().map(|error| format!("seed {seed}: {error:.300}"));
+    let failures: Vec<_> = super::seeds("0..24").into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{} fail:\n{}", failures.len(), failures.join("\n"));
+}
+
+/// The first queue was dated after the second seems to have begun, so its messages may be in both.
+#[test]
+#[should_panic(expected = "30 count of 32")]
+fn known_issue_a_new_message_is_a_twin_if_the_other_depot_has_lately_taken_a_queue_too() {
+    door_tours(2, 5000..15_000).unwrap();
+}
+
+/// The new depot had been sent the first, a moment before it lost its broker. The old depot's clock may be that far behind.
+#[test]
+#[should_panic(expected = "a message is lost")]
+fn known_issue_a_new_message_is_a_twin_if_an_equal_one_came_just_before_its_queue_began() {
+    let mut scene = sharing(false);
+    scene.run_for(3000).unwrap();
+    send_unevenly(&mut scene);
+    scene.off_broker = Some(1);
+    scene.run_for(3000).and_then(|()| scene.apply(all_at(Some((1, 0))))).unwrap();
+    scene.run_for(4000).unwrap();
+    send_unevenly(&mut scene);
+    scene.finish().unwrap();
+}
+
+/// It hands over ten a second, and answers each ping between two of them.
 #[test]
 #[should_panic(expected = "a message counts too often")]
-fn known_issue_a_message_counts_at_both_depots_if_a_link_to_their_broker_stalls_through_a_move() {
-    let mut scene = Scene::new(0, all_at(Some((0, 0)))).unwrap();
-    (scene.shares_untimed, scene.stalled) = (true, Some(1));
-    scene.send(Way::Untimed, 1, 0);
-    scene.run_for(3000).and_then(|()| scene.apply(all_at(Some((1, 0))))).unwrap();
-    scene.run_for(4000).and_then(|()| scene.finish()).unwrap();
+fn known_issue_a_message_counts_at_both_depots_if_their_broker_paces_a_queue_for_over_a_minute() {
+    let mut scene = sharing(false);
+    scene.off_broker = Some(1);
+    (1..=700).for_each(|value| _ = scene.send(Way::Untimed, value, 0));
+    scene.run_for(10_000).and_then(|()| scene.apply(all_at(Some((1, 0))))).unwrap();
+    scene.run_for(4000).unwrap();
+    let queue = scene.brokers[1].take_queue();
+    scene.off_broker = None;
+    for Queued { message, topic, payload, .. } in queue {
+        scene.brokers[1].publish(message, topic, payload);
+        scene.run_for(100).unwrap();
+    }
+    scene.finish().unwrap();
 }
 
 /// Its sensor has left and come back, so the first depot is asked about it again once it is accepted.
