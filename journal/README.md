@@ -348,6 +348,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [A second reading of the redraw, the single build and the checker's one history](runs/review-of-the-redraw.md)
 - [A second reading of the limits, closed issues and changed tests of 0.6](runs/review-of-the-redesigns-of-0.6.md)
 - [Messages through moves and crashes, with a real Mosquitto](runs/messages-through-moves-and-crashes.md)
+- [An audit of the 25 known issues that intake's redesign was to close](runs/audit-of-the-front-doors-issues.md)
 - [The first seeds after the redesigns of 0.6](runs/first-seeds-of-0.6.md)
 
 ## Terms

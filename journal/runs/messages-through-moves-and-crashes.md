@@ -40,6 +40,18 @@ At rest, each value must count as often as it was sent, unless its sender was re
 **It can be slow.** After eleven moves in 100 s, the last shared run took 290 s to settle, and a first try of it was given up after 240 s. One depot's readings waited for another's checks, as [its release does](../bugs/messages-through-two-moves-or-two-disks.md),
 and so small a fleet has little budget for parcels. `pending list` often got no answer meanwhile.
 
+That seed was run again with each parcel traced, and without asking for the list. It was as slow, so the asking is not the cause.
+
+| Cause | Measured |
+|---|---|
+| There is little to spare | Calm reports take about 52% of this fleet's 480 bytes a second, and spare ends at 65%. That leaves about 60, and the trickle is another 60 |
+| There is much to ask | About 900 readings were pending. One with a key or a frame takes about 25 bytes, at each of two depots |
+| A depot asks before a release, and the root refuses | 76 of 121 checks in the first 170 s, each of which had been paid for. This is what a release that waits adds |
+| A large parcel spends the spare at its first stop, waits 8 s for its second, and is sent back. The first answer is then thrown away | The hub sent back 81 parcels in that time, of both sizes |
+
+Asking with one reading after a refusal cut the checks' bytes in that time from 32 to 19 kB. In six simulated runs it settled no sooner (65 s against 61 s), so it was not kept.
+What is left to try is to keep a first stop's answers, and to have the root say which releases it has.
+
 **Seen, and left.** A repeat that is read by a newer mapping is rejected as a conflict, and raises `rejecting`, though it has counted once.
 
 ## The simulator's messages
@@ -50,7 +62,10 @@ A third of its seeds now share a broker for messages without times too. Of the f
 |---|---|
 | 502 | A reading that was passed on had the same millisecond as one of the depot's own, which was then taken for spent. Fixed |
 | 523 | The inbox was read again after a crash, and a later reading made an earlier one seem not to have waited. Fixed |
-| 250, 559 | A message that was sent while its sensor was retired counts, once. In one it came to a second depot as the sensor was put there. In the other it was passed on to a depot that had yet to hear of the retirement. The promises allow both, and the oracle, which was left as it is, does not |
+| 250, 559 | A message that was sent while its sensor was retired counts, once. In one it came to a second depot as the sensor was put there. In the other it was passed on to a depot that had yet to hear of the retirement. The promises allow both, and the oracle did not |
+
+**The oracle was wrong in both.** A kept message goes by what was in force when it arrived, and the oracle knew only its first arrival at any depot. It now allows one that came to a depot within the seconds before its sensor was put at that very depot, where a repeat used to be excused by any change.
+A retirement takes effect at a depot when that hears of it, so what is passed to it from before then counts too. Seed 559 no longer draws that story, so `a_message_that_is_passed_on_counts_if_…` tells it.
 
 ## What a plain reading costs
 

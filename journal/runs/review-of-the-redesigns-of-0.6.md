@@ -93,7 +93,7 @@ Another model that wrote none of it compared 970b9514 with 39cf38d1. **Nothing w
 | A flipped bit | Agreed now | Nothing is saved before a comparison |
 | A vault that lacks its last seconds | **In part** | It takes a store that loses what it has confirmed. But a hub could keep more, at a packet for each report, and its file is not synced. Its test shows only the harmless run |
 | A first founding | **Refused** | A second hub has the fact. It is [a known issue](../../docs/known-issues/wrong/a-founding-believes-the-first-hub-to-link.md) |
-| A shared broker that is slow | **Refused** | Pings could show a stall, the depot knows when it has given up on a queue's end, and a twin would be safe. It is [a known issue](../../docs/known-issues/lost-or-doubled/a-message-without-a-time-counts-twice-if-a-shared-broker-is-slow-through-a-move.md) |
+| A shared broker that is slow | **Refused** | Pings could show a stall, the depot knows when it has given up on a queue's end, and a twin would be safe. A stall has been [fixed](../twins.md#a-ping-is-the-marker), and a paced queue is [a known issue](../../docs/known-issues/lost-or-doubled/a-message-without-a-time-counts-twice-if-a-shared-broker-paces-a-long-queue-through-a-move.md) |
 
 ### Bugs that the reading found
 
