@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tiertrack_query::{Age, DepotId, MessageId, Stamp, Time};
+use tiertrack_query::{Age, DepotId, MessageId, Stamp, TWINS_WITHIN, Time};
 
 /// What another depot can know a broker's message without a time by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,10 +47,14 @@ impl Unpaired {
         self.0.entry(hash).or_default().extend((!is_yours).then(|| (time, age.earliest(time))));
     }
 
-    /// Takes the first that may be of the same message as another depot's reading, and returns its time.
+    /// Takes one that may be of the same message as another depot's reading, and returns its time.
+    ///
+    /// Parcels come in any order, so it takes the one that others have least use for. A queue's messages all reach back as far, and only
+    /// its later ones reach the latest here. Failing that, it takes the first that has itself waited.
     pub fn pair(&mut self, time: Time, Untimed { hash, age, is_yours }: Untimed) -> Option<Time> {
         let equal = self.0.get_mut(&hash).filter(|_| !is_yours)?;
-        let (&own, _) = equal.range(age.earliest(time)..).find(|it| *it.1 <= time)?;
+        let latest = equal.range(age.earliest(time)..=time.saturating_add(TWINS_WITHIN)).next_back();
+        let (&own, _) = latest.or_else(|| equal.range(time..).find(|it| *it.1 <= time))?;
         equal.remove(&own).map(|_| own)
     }
 }
@@ -67,7 +71,16 @@ mod tests {
         assert_eq!(own.pair(9000, Untimed { hash: 0, ..pulse(Age::Since(0)) }), None);
         assert_eq!(own.pair(9000, Untimed { is_yours: true, ..pulse(Age::Since(0)) }), None);
         let paired = [9000, 9001, 9002].map(|time| own.pair(time, pulse(Age::Since(3000))));
-        assert_eq!(paired, [Some(5000), Some(6000), None]);
+        assert_eq!(paired, [Some(6000), Some(5000), None]);
         assert_eq!([19_000, 21_000].map(|time| own.pair(time, pulse(Age::Fresh))), [None, Some(30_000)]);
+    }
+
+    #[test]
+    fn the_end_of_a_queue_leaves_its_start_their_twins() {
+        for times in [[9000, 9001, 12_000], [12_000, 9000, 9001]] {
+            let (mut own, pulse) = (Unpaired::default(), |age| Untimed { hash: 1, age, is_yours: false });
+            [4000, 5000, 11_000].into_iter().for_each(|time| own.add(time, pulse(Age::Fresh)));
+            assert!(times.iter().all(|&time| own.pair(time, pulse(Age::Since(3000))).is_some()), "{times:?}");
+        }
     }
 }

@@ -144,6 +144,26 @@ fn a_stream_of_equal_messages_counts_once_though_some_waited_for_the_old_depot()
     assert_eq!(tally(&scene), (100, 32));
 }
 
+/// The new depot asks about those in one parcel, and about the fresh one in another. Either may be answered first.
+#[test]
+fn messages_that_waited_leave_its_twin_to_a_fresh_one_that_follows_them_closely() {
+    for cut_for in [0, 2000, 5000, 10_000] {
+        let mut scene = sharing(false);
+        scene.stalled = Some(1);
+        for _ in 0..32 {
+            scene.send(Way::Untimed, 1, 0);
+            scene.run_for(100).unwrap();
+        }
+        scene.run_for(1000).and_then(|()| scene.act(Action::cut(Node::Depot(0), None))).unwrap();
+        scene.apply(all_at(Some((1, 0)))).and_then(|()| scene.run_for(300)).unwrap();
+        scene.stalled = None;
+        scene.run_for(550).unwrap();
+        send_unevenly(&mut scene);
+        scene.run_for(cut_for).and_then(|()| scene.finish()).unwrap();
+        assert_eq!(tally(&scene).0, 33, "{cut_for}");
+    }
+}
+
 /// The first depot and the second share a broker, and the devices are about to move.
 fn sharing(are_brokers_far: bool) -> Scene {
     let mut scene = Scene::new(0, all_at(Some((0, 0)))).unwrap();
