@@ -73,23 +73,26 @@ impl Lookup {
                 unpaired.entry(name).or_default().add(time, own);
             }
         }
-        let outcome = |(index, &(name, Point { time, value })): (usize, &(usize, Point))| {
+        let has_twin = |(index, &(name, Point { time, value })): (usize, &(usize, Point))| {
             let (stamp, untimed) = (parcel.stamp_of(index, Reading { sensor: 0, time, value }), parcel.untimed(index));
             let near = counted.range((name, time - reach(stamp))..=(name, time + reach(stamp)));
             // Two pulses are two readings, so each here is the twin of only one without an id.
-            let has_twin =
-                near.filter_map(|(&key, &(own, it))| Some((key, own, it?))).any(|(key, own, it)| match stamp {
-                    Some(stamp) => stamp.is_of_same(&it) && (own == value || it.id.outlasts_mappings()),
-                    None => {
-                        it.stated.is_none()
-                            && are_twins((own, Untimed::of(&it, self.question.peer)), (value, untimed))
-                            && spent.insert(key)
-                    }
-                });
-            let unpaired = unpaired.entry(name).or_default();
+            near.filter_map(|(&key, &(own, it))| Some((key, own, it?))).any(|(key, own, it)| match stamp {
+                Some(stamp) => stamp.is_of_same(&it) && (own == value || it.id.outlasts_mappings()),
+                None => {
+                    it.stated.is_none()
+                        && are_twins((own, Untimed::of(&it, self.question.peer)), (value, untimed))
+                        && spent.insert(key)
+                }
+            })
+        };
+        // These are surer than any that is only alike, and so choose first.
+        let have_twins = Vec::from_iter(self.readings.iter().enumerate().map(has_twin));
+        let outcome = |(index, &(name, Point { time, value })): (usize, &(usize, Point))| {
+            let (unpaired, untimed) = (unpaired.entry(name).or_default(), parcel.untimed(index));
             let mut alike = std::iter::from_fn(|| unpaired.pair(time, untimed?));
             match counted.get(&(name, time)) {
-                _ if has_twin => Outcome::Taken,
+                _ if have_twins[index] => Outcome::Taken,
                 _ if alike.any(|own| spent.insert((name, own))) => Outcome::Alike,
                 None if !found.is_whole || untimed.is_some_and(|it| it.age.earliest(time) < time - QUEUE_SOUGHT) => {
                     Outcome::Unknown
