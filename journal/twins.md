@@ -78,13 +78,17 @@ A door was toured through six moves, with crashes, cuts and stalls, in 24 simula
 After a crash, a queue seemed to begin at the last save, up to a minute early. [The saved time](../crates/intake/src/broker/saving.rs) now passes each message without a time a second after it. That costs one small file for a lone message, and one a second for a stream.
 In the last four, the other depot had itself just taken a queue, and dated it after that saved time. The real run that lost 6 did not do so again, with or without the fixes, so that its cause was one of these is inferred.
 
+**Order did matter, the other way.** A traced real run counted two of 168 door messages twice. A queue was passed on newest first, and its last readings took the earliest twins, which left its first none that was early enough.
+Each now takes the latest that it can. All of a queue reach back as far, so that is best in whatever order they come. A hub matches the prompt ones first. No real run was made after this.
+
 **A wrong guess,** which was built and taken out: one reading can stand for both a queued message and a fresh one, so the queued one was paired again, and counted if nothing was left for it.
 That never freed one, in 40 seeds of each kind or in the real runs, since parcels that are passed on go newest first.
 
 **Pairing by order was not built.** The overlap is the end of one list and the start of the other, but parcels come in either direction, and a list mixes a depot's own readings with passed ones. A greedy match in order can then find fewer than the overlap, which counts twice in silence.
 A door that opens and shuts in turn has the same order everywhere.
 
-`a_stream_of_equal_messages_…` passed without its fix because both depots gave each message the same millisecond, which made the second a duplicate anyway. One now gets it a tick later.
+`a_stream_of_equal_messages_…` passed without its fix because both depots gave each message the same millisecond, which made the second a duplicate anyway. One now gets it a tick later, and it then failed without the fix.
+Since a queue takes the latest twins, that fix matters only for a fresh message just after one, which has a test of its own.
 
 ## What is left
 

@@ -22,6 +22,8 @@ At rest, each value must count as often as it was sent, unless its sender was re
 | The same | Its own, two runs | 2,150 | 0 | 16 | 30 |
 | The last | Shared | 965 | 0 | 0 | 136 |
 | The same | Its own | 1,046 | 0 | 6 | 29 |
+| With [ages by pings](../twins.md#a-ping-is-the-marker) | Shared, five runs | 5,161 | 2 | 0 | 694 |
+| The same | Its own | 935 | 0 | 1 | 24 |
 
 **What it found.**
 
@@ -35,7 +37,7 @@ At rest, each value must count as often as it was sent, unless its sender was re
 | 2, twice | Two depots that came back together dated equal values within half a second. That seed lost none once only fresh messages were taken for one |
 | 6 | The script [discarded twins that were new](../twins.md#what-is-left) |
 | 13 of the 16 | They stayed pending. A twin from before its sensor's last move is asked about again once it is accepted, and the other depot remembered its first answer. Fixed |
-| The other 3, and the last 6 | The script went on publishing at the old depot's own broker for half a second past `moved_at`. A mapping of `*` passes over a sensor that has left |
+| The other 3, the 6 and the last 1 | The script went on publishing at the old depot's own broker for half a second past `moved_at`. A mapping of `*` passes over a sensor that has left |
 
 **It can be slow.** After eleven moves in 100 s, the last shared run took 290 s to settle, and a first try of it was given up after 240 s. One depot's readings waited for another's checks, as [its release does](../bugs/messages-through-two-moves-or-two-disks.md),
 and so small a fleet has little budget for parcels. `pending list` often got no answer meanwhile.
