@@ -28,6 +28,7 @@ mod offering;
 mod omissions;
 mod only_late;
 mod opening;
+mod owed_rechecks;
 mod pace;
 mod parents;
 mod pending;
@@ -220,7 +221,6 @@ pub struct Depot<L> {
     /// The time of a cursor from which it cannot report, and the gap that that needs.
     dead_end: Option<(Time, Gap)>,
     rule_gaps: rule_gaps::RuleGaps,
-    rechecks: recheck::OwedRechecks,
     fault: Option<String>,
     out: Outbox,
 }
@@ -302,7 +302,6 @@ impl<L: Log> Depot<L> {
             hearings_read: Default::default(),
             dead_end: None,
             rule_gaps: Default::default(),
-            rechecks: note.as_ref().map(|it| it.rechecks.clone()).unwrap_or_default(),
             fault: None,
             out: Outbox::default(),
             note,
@@ -403,7 +402,7 @@ impl<L: Log> Depot<L> {
             self.follow_cuts(now);
             offer_at = offer_at.min(self.tend_moves(now));
             self.follow_cuts(now);
-            self.recheck_if_due(now);
+            self.seek_log_for_rechecks();
             self.look_back_if_due(now.mono)
                 .and_then(|()| self.report_if_due(now))
                 .and_then(|()| self.fill_if_due(now.mono))

@@ -12,7 +12,6 @@ use tiertrack_query::{Facts, FormerWait, Layout, Log, LogNumbers, Time};
 
 use super::former_profiles::waits_to_note;
 use super::numbering::Numbering;
-use super::recheck::OwedRechecks;
 use super::{Depot, hearing};
 
 const NOTE_VERSION: u8 = 10;
@@ -37,8 +36,6 @@ pub struct SavedConfig {
     pub(super) former_waits: Vec<FormerWait>,
     /// The readings that were pending by this log time have been discarded. The config may be one that would let them count.
     pub(super) written_off_to: Option<Time>,
-    #[serde(default)]
-    pub(super) rechecks: OwedRechecks,
     /// A release that signed nothing may have left copies of the log up to this time.
     pub left_unsigned_to: Option<Time>,
 }
@@ -109,7 +106,6 @@ impl<L: Log> Depot<L> {
             edition: self.trust.edition,
             former_waits: waits_to_note(self.former_waits(), &self.numbering, &numbering, self.sealed),
             written_off_to: self.judging.written_off_to(),
-            rechecks: self.rechecks.clone(),
             left_unsigned_to: self.note.as_ref().and_then(|old| old.left_unsigned_to),
         };
         if self.note.as_ref() != Some(&note) {
@@ -167,7 +163,6 @@ mod tests {
             config: config(&catalog),
             former_waits: Vec::new(),
             written_off_to: None,
-            rechecks: Default::default(),
             left_unsigned_to: None,
             restore_id,
             inherited,

@@ -52,7 +52,7 @@ impl<L: Log> Depot<L> {
                 return Ok(());
             }
         }
-        let (facts, log_id, patience) = (self.facts(), self.log_id(), self.patience(now.mono));
+        let (facts, log_id, patience) = (self.facts(), self.log_id(), self.patience(now));
         let rule_end = self.session.as_ref().and_then(|it| self.next_rule_end(it.cursor)).unwrap_or(Time::MAX);
         let hole = self.session.as_ref().and_then(|it| self.hole_to_show(now, it.cursor.hole, it.cursor.time));
         let session = self.session.as_mut().expect("it was there a moment ago");
@@ -96,7 +96,6 @@ impl<L: Log> Depot<L> {
         }
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
         self.note_unexplained(&report.excursions);
-        self.owe_rechecks(now)?;
         self.begin_rest(now.mono);
         self.fault = None;
         report.lost = lost_between(&self.log.tip().facts, from.time, report.cursor.time);

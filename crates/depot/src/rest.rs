@@ -85,6 +85,7 @@ impl<L: Log> Depot<L> {
         let cursor = &session.cursor;
         cursor.reads_the_past()
             || cursor.ending.is_some()
+            || self.has_a_recheck_to_report()
             || cursor.fleet < self.numbering.layout.fleet
             || self.clock.is_undecided()
             || self.answering.awaits_the_root()

@@ -1,23 +1,27 @@
 //! A gap in the log is never an answer to a rule.
 //!
-//! The evaluator reads as far as it can, and says which gaps stopped it. **A step that has met one is not reported until that has been
-//! fetched, or given up.** It is given up once nobody in reach has it, or once it has held a page up for too long. A run then keeps the
-//! bounds that were listed, and a start that no spell is known to explain pages. When the log has come, that run is
-//! [rechecked](super::recheck), and that start is explained again.
+//! The evaluator reads as far as it can, and says which gaps stopped it. A report **waits** for such a gap, though no longer than its depot
+//! stays fresh, since every other sensor's page waits too. A run then keeps the bounds that were listed, and a start that no spell is known
+//! to explain pages. When the log has come, that run is [rechecked](super::owed_rechecks), and that start is explained again.
+//!
+//! Only a report after which no recheck could help waits for as long as the gap may yet come.
 
 use std::io;
 
+use tiertrack_protocol::Now;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::HOLE_AFTER;
+use tiertrack_protocol::timing::{HOLE_AFTER, STALE_AFTER};
 use tiertrack_query::{ExcursionEvent, Gap, Layout, Log, Step, Time, explain};
 
 use super::Depot;
 use super::numbering::Numbering;
 
+/// With a beat, this leaves a depot fresh for 2.8 s more.
+const WAIT: Duration = Duration::from_secs(2);
+/// A depot that is stale already, as after a rebuild, loses little by more. It spares a page for a defrost.
+const WAIT_IF_STALE: Duration = Duration::from_secs(5);
 /// It outlasts a fetch that finds nothing.
-const WAIT_FOR_A_RUN: Duration = HOLE_AFTER.plus(Duration::from_secs(3));
-/// All that is at stake is a page for a defrost.
-const WAIT_FOR_A_SPELL: Duration = Duration::from_secs(5);
+const LAST_WAIT: Duration = HOLE_AFTER.plus(Duration::from_secs(3));
 /// Of the starts that are to be explained again. Any more have paged, and stay so.
 const MOST_UNEXPLAINED: usize = 4096;
 
@@ -31,15 +35,16 @@ pub(super) struct RuleGaps {
 
 /// The gaps that one step is still to wait for.
 pub(super) struct Patience {
-    for_runs: Vec<Gap>,
-    for_spells: Vec<Gap>,
+    briefly: Vec<Gap>,
+    /// If it is the last that could use them.
+    at_length: Vec<Gap>,
     /// For the step to explain again.
     pub unexplained: Vec<ExcursionEvent>,
 }
 
 impl Patience {
     pub fn may_wait(&self) -> bool {
-        !self.for_runs.is_empty()
+        !self.at_length.is_empty()
     }
 
     /// For the step over `after < logged_at <= to`.
@@ -49,17 +54,19 @@ impl Patience {
         numbering: &Numbering,
         (after, to): (Time, Time),
         step: &Step,
+        last_chances: &[Time],
     ) -> io::Result<Option<Gap>> {
         let layout = &*numbering.layout;
         // A spell that turns in this step may have begun in a gap that is recent.
         let is_recent = |gap: &Gap| layout.site.unless.iter().any(|it| gap.newest >= after - 2 * it.reach());
-        let turns = match self.for_spells.iter().any(is_recent) {
+        let turns = match self.briefly.iter().any(is_recent) {
             true => explain(log, (layout, &numbering.relabels), (after, to), &[])?,
             false => Vec::new(),
         };
-        let for_run = self.for_runs.iter().rfind(|gap| step.gaps.iter().any(|it| it.gap.to == gap.to));
+        let for_good = self.at_length.iter().rfind(|gap| last_chances.iter().any(|&time| gap.holds(time)));
+        let for_run = for_good.or(self.briefly.iter().rfind(|gap| step.gaps.iter().any(|it| it.gap.to == gap.to)));
         let hides_a_spell = |gap: &&Gap| step.excursions.iter().chain(&turns).any(|it| may_explain(layout, **gap, it));
-        Ok(for_run.or_else(|| self.for_spells.iter().rfind(hides_a_spell)).copied())
+        Ok(for_run.or_else(|| self.briefly.iter().rfind(hides_a_spell)).copied())
     }
 }
 
@@ -76,14 +83,17 @@ impl<L: Log> Depot<L> {
         self.log.gaps().into_iter().filter(|gap| gap.to > broke_at).collect()
     }
 
-    pub(super) fn patience(&self, mono: Mono) -> Patience {
+    pub(super) fn patience(&self, now @ Now { mono, .. }: Now) -> Patience {
         let (gaps, RuleGaps { met_at, unexplained: (starts, known) }) = (self.gaps_for_rules(), &self.rule_gaps);
         let within = |wait: Duration| {
             let may_come = |gap: &Gap| !self.holes.has_had(gap.end) && met_at.is_none_or(|at| mono < at + wait);
             gaps.iter().copied().filter(may_come).collect()
         };
         let unexplained = if *known == gaps { Vec::new() } else { starts.clone() };
-        Patience { for_runs: within(WAIT_FOR_A_RUN), for_spells: within(WAIT_FOR_A_SPELL), unexplained }
+        let met_in_log = self.clock.at(now) - (mono - met_at.unwrap_or(mono));
+        let was_stale = self.session.as_ref().is_some_and(|it| it.reported() + STALE_AFTER < met_in_log);
+        let briefly = within(if was_stale { WAIT_IF_STALE } else { WAIT });
+        Patience { briefly, at_length: within(LAST_WAIT), unexplained }
     }
 
     pub(super) fn await_gap(&mut self, mono: Mono, gap: Gap) {

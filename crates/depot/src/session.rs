@@ -17,6 +17,7 @@ use super::drill_down::DrillDown;
 use super::filling::Owed;
 use super::hearing::rule_ends_after;
 use super::numbering::Numbering;
+use super::owed_rechecks::{Round, Stride};
 use super::resets::Resets;
 use super::rule_gaps::Patience;
 use super::silence::{freshness, silent};
@@ -50,8 +51,9 @@ pub(super) struct Session {
     pub look_back_for: Option<Version>,
     /// What looking back has found since the last report.
     pub found: Vec<ExcursionEvent>,
-    /// What that, and the last step, have done without.
+    /// What that has done without.
     pub unread: Vec<Unread>,
+    rechecking: Option<Round>,
     /// A look back that an earlier session began has been dropped, or found to serve this one.
     pub has_looked_back: bool,
     /// Of the rules that it has yet to look back for.
@@ -120,6 +122,7 @@ impl Session {
             look_back_for: layout.first_to_look_back_for(cursor.looked_back()),
             found: Vec::new(),
             unread: Vec::new(),
+            rechecking: None,
             has_looked_back: false,
             preview: None,
             latest_from: welcome.latest_from,
@@ -332,6 +335,7 @@ impl Session {
                 && (matches!(event.stage, Stage::Cut(_)) || !self.evaluator.is_of_a_reading(log, &event));
             match event.stage {
                 _ if !is_over => Some(event),
+                Stage::Restated { .. } | Stage::Run { .. } => Some(event),
                 Stage::Cut(end) if last_starts.get(&(event.rule, event.sensor)) > Some(&end) => Some(event),
                 Stage::Cut(_) | Stage::Continuing
                     if event.extremes.is_some() && !layout.is_over(owner, old.fleet, old.time) =>
@@ -415,32 +419,38 @@ impl Session {
             self.extend(&mut step, log, newest.min(to).min(limit), LAST_STEP_ENTRIES)?;
             was_ahead = true;
         }
-        if let Some((gap, unmoved)) =
-            patience.awaits(log, &self.numbering, (old.time, self.evaluator.time()), &step)?.zip(unmoved)
-        {
-            (self.evaluator, self.staged_through) = unmoved;
-            return Ok(Err(gap));
-        }
-        self.unread.extend(step.gaps);
-        for (key, span) in step.entries {
-            merge_into(&mut entries, key, measures[key.id as usize].rule, span);
-        }
         let time = self.evaluator.time();
         let fleet_at = |time| facts.fleet_at(time).map_or(layout.fleet, |it| it.min(layout.fleet));
         let (fleet, tip) = (old.fleet.max(fleet_at(time)), log.tip_at(time)?);
         // A full disk cannot log that it has heard. A restart would forget that, so the rule ends once all is reported.
         let is_all = time >= to && tip.mark == log.tip().mark;
         let is_reached = |ended| facts.heard_at(ended).map_or(is_all, |at| at <= time);
-        self.cursor = Cursor {
+        let new = Cursor {
             time,
             ending: rule_ends_after(old, &layout).filter(|&ended| !is_reached(ended)).min(),
+            version: old.version.max(self.numbering.layout.version),
+            looking_back: self.look_back_for.map(|first| first - 1),
+            ..old
+        };
+        let stride = Stride { log, numbering: &self.numbering, facts, old, new };
+        let mut settled = stride.settle(&mut self.evaluator, self.rechecking, (&step.gaps, &self.unread))?;
+        step.excursions.append(&mut settled.events);
+        let awaited = patience.awaits(log, &self.numbering, (old.time, time), &step, &settled.last_chances)?;
+        if let Some((gap, unmoved)) = awaited.zip(unmoved) {
+            (self.evaluator, self.staged_through) = unmoved;
+            return Ok(Err(gap));
+        }
+        (self.rechecking, self.unread) = (settled.round, Vec::new());
+        for (key, span) in step.entries {
+            merge_into(&mut entries, key, measures[key.id as usize].rule, span);
+        }
+        self.cursor = Cursor {
+            unread: settled.unread,
             clock_error,
             pending: tip.facts.pending.count(),
             released: old.released.max(tip.facts.released),
             fleet,
             rejecting,
-            version: old.version.max(self.numbering.layout.version),
-            looking_back: self.look_back_for.map(|first| first - 1),
             filling: self.owed.filling,
             readings: old.readings.wrapping_add(step.counted),
             newest: old.newest.max(step.newest.unwrap_or(-1)),
@@ -452,7 +462,7 @@ impl Session {
             is_restored: old.is_restored && time < to && tip.mark != log.tip().mark,
             left_out: old.left_out_under(fleet),
             freshness: freshness(&self.numbering, &self.evaluator, fleet, self.lead),
-            ..old
+            ..new
         };
         self.cursor.archival = archiver.archival(old, self.cursor);
 

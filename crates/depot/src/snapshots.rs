@@ -132,7 +132,10 @@ impl Snapshots {
             return Ok(None);
         };
         match evaluator.carried_to(log, layout, cursor.time) {
-            Ok((evaluator, counted)) => {
+            Ok((mut evaluator, counted)) => {
+                if kept.unread.owed.is_some() && kept.unread != cursor.unread {
+                    evaluator.find_runs_afresh(log)?;
+                }
                 Ok((kept.readings.wrapping_add(counted) == cursor.readings).then_some(evaluator))
             }
             // A gap since then may hold nothing that is needed.

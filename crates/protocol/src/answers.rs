@@ -97,6 +97,10 @@ pub struct Source {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<i64>>)]
     pub hole: Option<(i64, i64)>,
+    /// It has read runs without a part of its log. An excursion that reaches into these times may be missing, or be listed in part.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<i64>>)]
+    pub unread: Option<(i64, i64)>,
     /// The log time from which it last counted afresh, because of a hole. That ended its sensors' stays.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub broke_at: Option<i64>,

@@ -13,6 +13,7 @@ use tiertrack_query::{Departure, Mark, RuleTerms, SensorNo, Time, Version};
 use crate::rejections::Reasons;
 use crate::time::Duration;
 use crate::timing::{FRESHNESS_STEP, LEAST_FRESHNESS, SENSOR_QUIET};
+use crate::unread::UnreadRuns;
 use crate::{Archival, LeftOut};
 
 /// Times from peers are refused beyond this (the year 10889), so that arithmetic on them cannot overflow.
@@ -76,6 +77,8 @@ pub struct Cursor {
     pub is_restored: bool,
     /// Only the root sets it, and only as an epoch begins.
     pub left_out: Option<LeftOut>,
+    #[serde(default)]
+    pub unread: UnreadRuns,
 }
 
 impl Default for Cursor {
@@ -109,6 +112,7 @@ impl Cursor {
         released: 0,
         is_restored: false,
         left_out: None,
+        unread: UnreadRuns::NONE,
     };
 
     pub fn mark(self) -> Mark {
@@ -125,6 +129,7 @@ impl Cursor {
             log: LogId::UNKNOWN,
             broke_at: Some(time),
             reset_at: self.covered_to(),
+            unread: self.unread.all_given_up(),
             copied_to: self.copied_to.map(|to| if to == self.time { time } else { to }),
             ..self
         }
@@ -155,10 +160,10 @@ impl Cursor {
         rule.ended.is_some_and(is_reached) && rule.born <= self.looked_back()
     }
 
-    /// Whether its break, its reset and its hole are at log times that it covers.
+    /// Whether its break, its reset and its hole are at log times that it covers, and its unread runs at possible times.
     pub fn has_faults_in_its_past(self) -> bool {
         let times = self.hole.into_iter().flat_map(<[Time; 2]>::from).chain(self.broke_at).chain(self.reset_at);
-        times.into_iter().all(|time| (0..=self.time).contains(&time))
+        times.into_iter().all(|time| (0..=self.time).contains(&time)) && self.unread.is_possible()
     }
 
     pub fn can_follow(self, earlier: Cursor) -> bool {

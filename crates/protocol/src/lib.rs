@@ -47,6 +47,7 @@ pub mod time;
 pub mod timing;
 pub mod tuning;
 pub mod twins;
+pub mod unread;
 pub mod validate;
 pub mod warrant;
 pub mod wire;

@@ -14,6 +14,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use tiertrack_protocol::unread::UnreadRuns;
 use tiertrack_query::{DepotId, Millis, RuleId, RuleTerms, Time, Version};
 use tiertrack_root::State;
 
@@ -72,15 +73,20 @@ struct Trail {
     was_left_out: bool,
     /// The depot has heard of the rule, and says that it is still looking back. Its runs are listed when it has.
     is_looking_back: bool,
+    /// What its cursor says that it has read without a part of its log.
+    unread: UnreadRuns,
     /// Where the rule begins and ends in this depot's log.
     since: Option<Time>,
     until: Option<Time>,
     end: Option<RuleEnd>,
     /// The rule has ended, and the root does not give it to this depot. So it must be for none of the sensors that there were.
     is_dropped: bool,
-    /// By stay, as of the last check: what was listed, and how many readings there were and whether it was over, if they were out of order.
-    listings: Vec<(Listing, Option<(usize, bool)>)>,
+    /// By stay, as of the last check: what was listed, and what it was checked against if its readings were out of order.
+    listings: Vec<(Listing, Option<Checked>)>,
 }
+
+/// How many readings a stay had, whether it was over, and how far its log was excused.
+type Checked = (usize, bool, Option<Time>);
 
 #[derive(Clone)]
 struct Ruling {
@@ -354,14 +360,17 @@ impl Ruling {
         Ok(())
     }
 
-    /// What a depot logged up to then may have been out of this rule's reach, for a sensor. Nothing is read again for either once it has ended.
-    fn unread_to(&self, depot: usize, sensor: usize, scene: &Scene) -> Option<Time> {
-        let (entry, events) = (&scene.roster.depots[depot], &scene.truths[depot].events);
-        let mut stay =
-            (sensor..entry.sensors.len()).filter(|&no| entry.first_of_stay(no) == entry.first_of_stay(sensor));
-        let goes_on = self.ended.is_none() && stay.any(|no| entry.sensors[no].retired_in.is_none());
-        let is_regained = scene.regained >> depot & 1 == 1 && goes_on && scene.truths[depot].breaks.is_empty();
-        events.unread_to.filter(|_| !is_regained).map(|it| it.0)
+    /// What a depot logged up to then may have been out of this rule's reach. That is an excuse only while its source says so.
+    /// Nothing is read again for a rule that has ended, or across a break.
+    fn unread_to(&self, depot: usize, scene: &Scene) -> Option<Time> {
+        let (truth, is_shown) = (&scene.truths[depot], self.trails[depot].unread.times().is_some());
+        let is_regained = scene.regained >> depot & 1 == 1 && self.ended.is_none() && truth.breaks.is_empty();
+        truth.events.unread_to.filter(|_| is_shown && !is_regained)
+    }
+
+    /// Likewise, the log that it still owes a recheck for, though that may only have been slow to come.
+    fn owed_to(&self, depot: usize) -> Option<Time> {
+        self.trails[depot].unread.owed.filter(|_| self.trails[depot].until.is_none()).map(|it| it.lacks)
     }
 
     /// The first number of a sensor's *spell*: the part of its stay in which the rule has read the same labels.

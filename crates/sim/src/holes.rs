@@ -137,28 +137,31 @@ impl World {
         if may_wait && self.is_judged() && self.lacks_a_holder((node, depot), written(), 0)? {
             self.progress.interrupt(self.now, |other| other == depot);
         }
-        let Events { unreadable_to, unread_to, filled_at, disk_faults, .. } = self.oracle.truths[depot].events;
+        let Events { unreadable_to, unread_to, filled_at, .. } = self.oracle.truths[depot].events;
         let Some(to) = to.filter(|&to| self.is_judged() && (Some(to) > unreadable_to || filled_at.is_some())) else {
             return Ok(());
         };
         let lacks = |within| anyhow::Ok(self.site(node).log().full || self.may_have_a_hole(node, (0, to), within)?);
         if lacks(IN_REACH_AFTER)? {
-            let (is_unreadable, (was, disk)) = (lacks(0)?, unread_to.unwrap_or((to, disk_faults)));
+            let is_unreadable = lacks(0)?;
             let events = &mut self.oracle.truths[depot].events;
             events.unreadable_to = unreadable_to.max(is_unreadable.then_some(to));
-            (events.unread_to, events.filled_at) = (Some((to.max(was), disk)), None);
+            (events.unread_to, events.filled_at) = (unread_to.max(Some(to)), None);
         }
         Ok(())
     }
 
-    /// Call at rest. A gap is no excuse for a depot's excursions once it is in reach again, unless the disk that did without it has gone.
+    /// Call at rest. A gap is no excuse for a depot's excursions once it is in reach again, and its source shows none that never was one.
     pub fn check_gaps_are_read(&self) -> Result<()> {
         let mut regained = 0;
         for depot in self.oracle.roster.working_depots().filter(|_| self.is_judged()) {
-            let events = &self.oracle.truths[depot].events;
-            let on_this_disk = events.unread_to.filter(|it| it.1 == events.disk_faults && !events.was_cloned);
-            let is_back = |(to, _)| self.may_have_a_hole(Node::Depot(depot), (0, to), 0).map(|may| !may);
-            regained |= u64::from(on_this_disk.map_or(Ok(false), is_back)?) << depot;
+            let (truth, unread) = (&self.oracle.truths[depot], self.control.state.cursor(depot as u32).unread);
+            let is_back = |to| self.may_have_a_hole(Node::Depot(depot), (0, to), 0).map(|may| !may);
+            regained |= u64::from(truth.events.unread_to.map_or(Ok(false), is_back)?) << depot;
+            let is_overdue = unread.owed.map_or(Ok(false), |it| is_back(it.lacks))?;
+            ensure!(!is_overdue, "a recheck is owed for good: d{depot}, {unread:?}");
+            let had_cause = truth.events.unread_to.is_some() || !truth.breaks.is_empty();
+            ensure!(had_cause || unread.given_up.is_none(), "runs are given up for no reason: d{depot}, {unread:?}");
         }
         if regained == 0 {
             return Ok(());
@@ -205,7 +208,7 @@ impl World {
         }
         if let Node::Depot(depot) = node {
             let (events, gaps) = (&mut self.oracle.truths[depot].events, self.sites[depot].log().gaps());
-            if !events.was_cloned && gaps.iter().all(|gap| Some(gap.after) >= events.unread_to.map(|it| it.0)) {
+            if !events.was_cloned && gaps.iter().all(|gap| Some(gap.after) >= events.unread_to) {
                 events.filled_at.get_or_insert(cursor.time);
             }
         }

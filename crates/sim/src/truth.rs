@@ -70,8 +70,8 @@ pub struct Events {
     pub trimmed_to: Option<Time>,
     /// The same, of what it may have been unable to fetch again.
     pub unreadable_to: Option<Time>,
-    /// The same, if a holder that has only just come back is not yet in reach. With the first of its disks to lack any.
-    pub unread_to: Option<(Time, usize)>,
+    /// The same, if a holder that has only just come back is not yet in reach.
+    pub unread_to: Option<Time>,
     /// The log time from which it has had all of that again.
     pub filled_at: Option<Time>,
     /// Of the last reading that its present disk has acknowledged.

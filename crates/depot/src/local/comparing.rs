@@ -12,6 +12,7 @@ use tiertrack_protocol::lists::{AFTER_ALL, BEFORE_ALL, Key, ListDifference, List
 use tiertrack_protocol::relay::{Body, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{READING_AHEAD, RELAY_TIMEOUT};
+use tiertrack_protocol::unread::OwedRecheck;
 use tiertrack_query::{ExcursionEvent, Layout, Log, SensorNo, Stage, Time};
 
 use super::record::{MOST_KEPT, Record, RootsList};
@@ -28,6 +29,8 @@ pub(super) struct Comparing {
     basis: Option<(u64, u64, Arc<Layout>)>,
     /// How much log time the log's gaps spanned then.
     lacked: Time,
+    /// What the last cursor owed.
+    owed: Option<OwedRecheck>,
     doubts_all: bool,
     /// The log time at which it last did.
     doubted_at: Time,
@@ -80,7 +83,10 @@ impl Comparing {
         }
         // The roots are told again of what was explained without that.
         let lacked = depot.log.gaps().iter().map(|gap| gap.to - gap.after).sum();
-        if std::mem::replace(&mut self.lacked, lacked) > lacked && !layout.site.unless.is_empty() {
+        let is_explained_again = std::mem::replace(&mut self.lacked, lacked) > lacked && !layout.site.unless.is_empty();
+        // Nor does the log show a recheck that was owed.
+        let owed = depot.session.as_ref().map_or(self.owed, |it| it.cursor.unread.owed);
+        if std::mem::replace(&mut self.owed, owed).is_some_and(|was| Some(was) != owed) || is_explained_again {
             self.doubt_all(time);
             self.awaited = time;
         }

@@ -254,10 +254,10 @@ impl Cursors {
         if !coder.one_of(Field::Cursor, &on(11, 0)[..1], &likely, &mut cursor.copied_to) {
             coder.plain(&mut cursor.copied_to);
         }
-        let mut faults = (cursor.broke_at, cursor.reset_at, cursor.hole, cursor.damaged_files, cursor.pending);
-        let usual = (last.broke_at, last.reset_at, last.hole, last.damaged_files, last.pending);
+        let mut faults = (cursor.broke_at, cursor.reset_at, cursor.hole, cursor.damaged_files, cursor.pending, cursor.unread);
+        let usual = (last.broke_at, last.reset_at, last.hole, last.damaged_files, last.pending, last.unread);
         coder.usually(context!(Field::Cursor, 12), &usual, &mut faults);
-        (cursor.broke_at, cursor.reset_at, cursor.hole, cursor.damaged_files, cursor.pending) = faults;
+        (cursor.broke_at, cursor.reset_at, cursor.hole, cursor.damaged_files, cursor.pending, cursor.unread) = faults;
         if !coder.one_of(Field::Cursor, &on(13, 0)[..1], &[last.released, *fleet], &mut cursor.released) {
             coder.plain(&mut cursor.released);
         }

@@ -8,6 +8,7 @@ use proptest::option::of;
 use proptest::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tiertrack_protocol::unread::{OwedRecheck, UnreadRuns};
 use tiertrack_protocol::message::*;
 use tiertrack_protocol::time::{ClockOffset, Mono};
 use tiertrack_protocol::{
@@ -103,6 +104,10 @@ fn cursor() -> BoxedStrategy<Cursor> {
         damaged_files: version as u16,
         is_restored: version % 3 == 1,
         left_out: (version % 5 == 1).then_some(tiertrack_protocol::LeftOut { from: version, until: version / 2 }),
+        unread: UnreadRuns {
+            owed: (time % 5 == 2).then(|| OwedRecheck::of(readings as u16, version, (newest, time), time, newest)),
+            given_up: (time % 7 == 2).then_some((newest, time)),
+        },
         pending: readings as u32,
         released: version / (1 + version % 3),
     });

@@ -128,6 +128,7 @@ impl Sources {
             pending: if self.sees_all_of(id) { depot.cursor.pending } else { u32::MAX },
             has_pending: !self.sees_all_of(id) && depot.cursor.pending > 0,
             hole: depot.cursor.hole,
+            unread: depot.cursor.unread.times(),
             broke_at: depot.cursor.broke_at,
             reset_at: depot.cursor.reset_at,
             resumed_at: depot.resumed_at,

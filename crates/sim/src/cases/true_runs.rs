@@ -59,26 +59,71 @@ fn bring_into_reach(world: &mut World) {
     play(world, &[(Action::Kill { node: DEPOT }, 1000), (START, 30_000), (Action::Start { node: HOLDER }, 0)]);
 }
 
-#[test]
-fn a_run_that_a_look_back_missed_for_a_gap_is_listed_when_that_has_come() {
+/// A rule has been put that needs the start of that run, and its look back has done without.
+fn with_a_recheck_owed(last_value: i64) -> (World, Time) {
     let (mut world, start) = with_a_run_out_of_reach(|_| {});
     put_rule(&mut world, 350_000);
     stay_warm(&mut world, 5);
-    read(&mut world, 0, COLD, 90_000);
+    read(&mut world, 0, last_value, 60_000);
     assert_eq!((listed(&world, start), world.shown.0.sources[1].looking_back), (vec![], false));
-    bring_into_reach(&mut world);
-    assert_eq!(listed_at_rest(&mut world, start), [(0, Some(425))]);
+    assert!(is_shown_as_unread(&world, start));
+    (world, start)
+}
+
+fn is_shown_as_unread(world: &World, start: Time) -> bool {
+    world.shown.0.sources[1].unread.is_some_and(|(from, to)| from <= start + 425_000 && start <= to)
+}
+
+fn assert_is_paid(mut world: World, start: Time, runs: &[(Time, Option<Time>)]) {
+    assert_eq!(listed_at_rest(&mut world, start), runs);
+    assert_eq!(world.shown.0.sources[1].unread, None);
 }
 
 #[test]
-#[should_panic(expected = "a run is never listed")]
-fn known_issue_a_recheck_that_is_owed_is_lost_with_its_depots_disk() {
-    let (mut world, start) = with_a_run_out_of_reach(|_| {});
-    put_rule(&mut world, 350_000);
-    stay_warm(&mut world, 5);
-    read(&mut world, 0, COLD, 90_000);
+fn a_run_that_a_look_back_missed_for_a_gap_is_listed_when_that_has_come() {
+    let (mut world, start) = with_a_recheck_owed(COLD);
+    bring_into_reach(&mut world);
+    assert_is_paid(world, start, &[(0, Some(425))]);
+}
+
+#[test]
+fn a_recheck_that_is_owed_outlives_its_depots_disk() {
+    let (mut world, start) = with_a_recheck_owed(COLD);
     play(&mut world, &[(WIPE, 0), (Action::Start { node: HOLDER }, 0), (START, 60_000)]);
-    assert_eq!(listed_at_rest(&mut world, start), [(0, Some(425))], "a run is never listed");
+    assert_is_paid(world, start, &[(0, Some(425))]);
+}
+
+#[test]
+fn a_recheck_that_is_owed_outlives_its_sensor() {
+    let (mut world, start) = with_a_recheck_owed(COLD);
+    play(&mut world, &[(Action::RetireSensor { depot: 1, sensor: 0 }, 20_000)]);
+    assert!(is_shown_as_unread(&world, start));
+    bring_into_reach(&mut world);
+    assert_is_paid(world, start, &[(0, Some(425))]);
+}
+
+#[test]
+fn a_recheck_that_is_owed_when_its_rule_ends_is_shown_for_good() {
+    let (mut world, start) = with_a_recheck_owed(COLD);
+    delete_rule(&mut world);
+    play(&mut world, &[(MEND, 20_000)]);
+    bring_into_reach(&mut world);
+    assert_eq!(listed_at_rest(&mut world, start), []);
+    assert!(is_shown_as_unread(&world, start));
+}
+
+#[test]
+fn a_run_that_a_recheck_has_opened_ends_though_its_depot_starts_again_from_earlier_totals() {
+    let (mut world, start) = with_a_recheck_owed(WARM);
+    play(&mut world, &[(Action::Start { node: HOLDER }, 0)]);
+    while listed(&world, start).is_empty() {
+        assert!(now(&world) < start + 900_000);
+        play(&mut world, &[(MEND, 500)]);
+    }
+    play(&mut world, &[(Action::Kill { node: DEPOT }, 1000), (START, 15_000)]);
+    let end = (now(&world) - start) / 1000;
+    read(&mut world, 0, COLD, 5000);
+    assert_is_paid(world, start, &[(0, Some(end))]);
 }
 
 #[test]
@@ -87,14 +132,12 @@ fn a_run_that_was_listed_without_a_gap_is_corrected_when_that_has_come() {
         put_rule(world, 5000);
         demand_promises(world, 5000);
     });
-    // The depot is stale while its report waits for the gap.
-    world.progress.is_patient = true;
     world.send(1, &[Reading { sensor: 0, time: start + 389_500, value: COLD }]).unwrap();
     read(&mut world, 0, COLD, 90_000);
     assert_eq!(listed(&world, start), [(390, Some(420))]);
     assert!(world.oracle.gaps.contains(&Gap::RunBesideUnreadLog));
     bring_into_reach(&mut world);
-    assert_eq!(listed_at_rest(&mut world, start), [(0, Some(389)), (390, Some(420))]);
+    assert_is_paid(world, start, &[(0, Some(389)), (390, Some(420))]);
 }
 
 #[test]

@@ -186,6 +186,7 @@ impl Ruling {
                 trail.ended.iter_mut().for_each(|run| run.is_optional |= run.readings.iter().all(is_over));
             }
         }
+        trail.unread = cursor.unread;
         trail.is_looking_back = (cursor.looked_back() + 1..=cursor.version).contains(&self.born);
         ensure!(!(trail.is_looking_back && scene.is_at_rest) || *retired, "it never ends looking back");
         self.trails[depot] = trail;

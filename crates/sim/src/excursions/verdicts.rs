@@ -104,12 +104,12 @@ impl Ruling {
         let over_at = |sensor: &Sensor| sensor.retired_in.and_then(|_| self.retired_before_it_began(sensor, truth));
         let sensors = entry.sensors.iter().enumerate();
         let over_at = BTreeMap::from_iter(sensors.map(|(no, sensor)| (entry.first_of_stay(no), over_at(sensor))));
-        let unread_to = Vec::from_iter(truth.stays.iter().map(|it| self.unread_to(depot, it.first_number, scene)));
+        let gone_to = self.unread_to(depot, scene).max(self.owed_to(depot));
         let trail = &mut self.trails[depot];
         trail.listings.resize_with(truth.stays.len(), Default::default);
         let is_promised = trail.heard_at.is_some() && !trail.was_left_out;
         let mut disordered = Vec::new();
-        for ((stay, gone_to), (before, checked)) in truth.stays.iter().zip(unread_to).zip(&mut trail.listings) {
+        for (stay, (before, checked)) in truth.stays.iter().zip(&mut trail.listings) {
             let is_its = |&(sensor, start): &(usize, Time)| {
                 entry.first_of_stay(sensor) == stay.first_number
                     && stay.by_time.binary_search_by_key(&start, |&it| truth.facts[it].logged.reading.time).is_ok()
@@ -128,7 +128,7 @@ impl Ruling {
                     || stay.breaks < truth.breaks.len()
                     || scene.released >> depot & 1 == 1
                     || numbers.all(|no| entry.sensors[no].retired_in.is_some_and(|version| version <= fleet));
-                let state = Some((stay.by_time.len(), is_over));
+                let state = Some((stay.by_time.len(), is_over, gone_to));
                 if std::mem::replace(checked, state) != state || *before != own || scene.is_at_rest {
                     let is_under_it = |Fact { logged, .. }: &Fact| {
                         self.until.is_none_or(|until| logged.logged_at <= until)
@@ -176,7 +176,7 @@ impl Ruling {
         }
         // A new rule looks back only as far as the log can be had.
         let unreadable_to = self
-            .unread_to(depot, sensor, scene)
+            .unread_to(depot, scene)
             .filter(|_| truth.events.filled_at.is_none_or(|at| Some(at) > self.since));
         let is_trimmed = self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(unreadable_to);
         // Nor need it look back for more than a day.

@@ -52,6 +52,10 @@ pub(crate) struct ExcursionList {
     /// After a restore, the depots that have yet to report again. Any of theirs since the backup may be missing.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaited: Vec<String>,
+    /// By depot, the first and the last of some times. An excursion there that reaches into them may be missing, or be listed in part.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, Vec<i64>>)]
+    pub lacking: BTreeMap<String, (Time, Time)>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -256,7 +260,7 @@ impl Filter {
         let next = found.next().and(excursions.last()).map(|ListedExcursion { id, start, .. }| {
             if start_in(id) == Some(*start) { id.clone() } else { format!("{id}@{start}") }
         });
-        ExcursionList { excursions, next, awaited: Vec::new() }
+        ExcursionList { excursions, next, awaited: Vec::new(), lacking: BTreeMap::new() }
     }
 }
 

@@ -8,13 +8,14 @@ use std::io;
 use super::stretch::Reader;
 use super::{Events, ExcursionFinder, Extremes, Proof, Run, RunEnd, Stage, Track};
 use crate::evaluator::series::{Changed, Numbered, Series};
-use crate::{Gap, Monitor, SensorNo, Time, is_gone};
+use crate::{Gap, Monitor, RuleId, SensorNo, Time, is_gone};
 
 /// A gap in the log has stopped the reading of a sensor's runs. They may be others once that is filled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Unread {
     pub gap: Gap,
     pub sensor: SensorNo,
+    pub rule: RuleId,
     /// The time of the earliest reading that was being read from.
     pub from: Time,
 }
@@ -23,17 +24,29 @@ impl ExcursionFinder {
     /// Call once all else that was logged at the series' log time has been added.
     pub(in crate::evaluator) fn take_late(
         &mut self,
-        (sensor, series): (SensorNo, &Series),
+        series: (SensorNo, &Series),
         changed: &Changed,
         events: &mut Events,
     ) -> io::Result<()> {
-        for place in self.places_in_stay(sensor) {
-            let track = &mut self.tracks[place];
-            track.take_late(&self.monitors[track.monitor], series, changed, events)?;
-        }
+        self.take_late_under(series, changed, |_| true, events)
+    }
+
+    pub(in crate::evaluator) fn take_late_under(
+        &mut self,
+        (sensor, series): (SensorNo, &Series),
+        changed: &Changed,
+        is_among_rules: impl Fn(RuleId) -> bool,
+        events: &mut Events,
+    ) -> io::Result<()> {
         let starts = changed.readings.keys().copied().take(1).chain(changed.rechecks.iter().map(|it| it.start));
         let from = starts.min().unwrap_or(Time::MAX);
-        events.unread.extend(series.gaps.take().into_iter().map(|gap| Unread { gap, sensor, from }));
+        for place in self.places_in_stay(sensor) {
+            let monitor @ &Monitor { rule, .. } = &self.monitors[self.tracks[place].monitor];
+            if is_among_rules(rule) {
+                self.tracks[place].take_late(monitor, series, changed, events)?;
+                events.unread.extend(series.gaps.take().into_iter().map(|gap| Unread { gap, sensor, rule, from }));
+            }
+        }
         Ok(())
     }
 }
@@ -136,7 +149,7 @@ impl Track {
     fn find_again(&mut self, monitor: &Monitor, series: &Series) -> io::Result<()> {
         let Some(newest) = unless_gone(series.before(Time::MAX))?.flatten() else { return Ok(()) };
         let (mut next, was_in_doubt) = (Some(newest), self.is_in_doubt);
-        (self.run, self.is_unbroken) = (None, false);
+        (self.run, self.is_unbroken, self.has_met_gap) = (None, false, false);
         while let Some(reading) = next {
             let before = unless_gone(series.before(reading.time))?;
             let previous = before.map(|it| it.map(|it| it.logged));

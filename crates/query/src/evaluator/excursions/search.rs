@@ -98,7 +98,8 @@ impl RunSearch {
         let (start, floor) = (self.finder.time, self.chains.floor().logged_at);
         gaps.iter().filter(move |gap| gap.to > floor).flat_map(move |&gap| {
             let stopped = self.finder.tracks.iter().filter(move |it| it.has_met_gap || gap.to > start);
-            stopped.map(move |it| Unread { gap, sensor: it.sensor, from: start })
+            let rule = |track: &Track| self.finder.monitors[track.monitor].rule;
+            stopped.map(move |it| Unread { gap, sensor: it.sensor, rule: rule(it), from: start })
         })
     }
 

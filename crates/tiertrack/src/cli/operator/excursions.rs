@@ -183,17 +183,21 @@ fn recheck(client: &Client, mut request: RecheckRequest) -> anyhow::Result<Reche
     }
 }
 
-fn name_awaited(depots: &[String]) {
-    if !depots.is_empty() {
+fn tell_what_it_lacks(ExcursionList { awaited, lacking, .. }: &ExcursionList) {
+    if !awaited.is_empty() {
         eprintln!(
             "this may lack excursions of depots that have yet to report again after a restore: {}",
-            depots.join(", ")
+            awaited.join(", ")
         );
+    }
+    for (depot, &(from, to)) in lacking {
+        eprintln!("{depot} lacked a part of its log, so this may lack its excursions around {} to {}", rfc3339(from), rfc3339(to));
     }
 }
 
-fn describe(ExcursionList { excursions, next, awaited }: ExcursionList) -> String {
-    name_awaited(&awaited);
+fn describe(list: ExcursionList) -> String {
+    tell_what_it_lacks(&list);
+    let ExcursionList { excursions, next, .. } = list;
     if excursions.is_empty() {
         return "No excursions.\n".into();
     }
@@ -223,8 +227,11 @@ fn export(client: &Client, filter: &Filter) -> anyhow::Result<()> {
     // One that late readings widen meanwhile comes again on a later page.
     let mut seen = HashSet::new();
     loop {
-        let ExcursionList { excursions, next, awaited } = from_value(filter.page(client, after)?)?;
-        name_awaited(if seen.is_empty() { &awaited } else { &[] });
+        let list: ExcursionList = from_value(filter.page(client, after)?)?;
+        if seen.is_empty() {
+            tell_what_it_lacks(&list);
+        }
+        let ExcursionList { excursions, next, .. } = list;
         for it in excursions.into_iter().filter(|it| seen.insert(it.id.clone())) {
             let answer = it.acknowledged.map(|it| [it.by, rfc3339(it.at), it.note]).unwrap_or_default();
             let earlier = it.acknowledgements.split_last().map_or(&[][..], |(_, earlier)| earlier).iter();

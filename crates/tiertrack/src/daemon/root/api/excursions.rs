@@ -48,7 +48,7 @@ fn subject<'a>(catalog: &'a Catalog, record: &'a ExcursionRecord, id: ExcursionI
 }
 
 fn select(
-    all: &Excursions,
+    (all, lacking): (&Excursions, &[(u32, (Time, Time))]),
     (pages, now): (&Pages, Time),
     (only, reader): (&Selector, &str),
     filter: &Filter,
@@ -87,7 +87,8 @@ fn select(
     let (admits, entry) = (catalog.having(&only.0), |depot| &catalog.depots[depot as usize]);
     let may_see = |&depot: &u32| only.is_all() || (0..).zip(&entry(depot).sensors).any(|(no, _)| admits(depot, no));
     let awaited = all.awaited.iter().copied().filter(may_see).map(|depot| entry(depot).name.clone()).collect();
-    Ok(ExcursionList { awaited, ..page })
+    let lacking = lacking.iter().filter(|it| may_see(&it.0)).map(|&(depot, times)| (entry(depot).name.clone(), times));
+    Ok(ExcursionList { awaited, lacking: lacking.collect(), ..page })
 }
 
 /// The excursions that overlap a range of time.
@@ -98,9 +99,9 @@ pub(super) async fn list(
     ScopedViewer(viewer): ScopedViewer,
     Query(filter): Query<Filter>,
 ) -> Result<Json<ExcursionList>, ApiError> {
-    let (all, pages) = root.glance(|state| (state.excursions_with_owners(), state.pages())).await;
+    let (all, lacking, pages) = root.glance(|state| (state.excursions_with_owners(), state.depots_lacking_runs(), state.pages())).await;
     let (only, reader, now) = (viewer.only.clone(), viewer.who.clone(), root.time());
-    viewer.scan(&root, move || select(&all, (&pages, now), (&only, &reader), &filter)).await?.map(Json)
+    viewer.scan(&root, move || select((&all, &lacking), (&pages, now), (&only, &reader), &filter)).await?.map(Json)
 }
 
 /// How many excursions need attention.
