@@ -141,6 +141,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A page that cannot look current when it is not](control-room-page.md)
 - [Excursions travel as events between cursors](excursions.md)
 - [Late readings give the true runs](true-runs.md)
+- [A recheck that is owed is in the cursor](owed-rechecks.md)
 - [Missing data must not clear an alarm](alarms.md)
 - [Judging every window, however late](late-windows.md)
 - [Three ways in which an alarm was missed, or never ended](alarms-that-were-missed.md)

@@ -94,6 +94,8 @@ Seed 3000325 passes on 0.5.0 too, so it could not be traced.
 
 ### An owed recheck
 
+[The debt has since moved to the cursor](owed-rechecks.md), which also replaces the wait of 15 s below.
+
 Each step and look back names the stays that a gap stopped. The depot saves that in its note before the report leaves, seeks the gap for a week, and then logs a `Recheck`. So the correction is in the log like any other, and needs no new event.
 
 | Option | Why not |

@@ -36,3 +36,15 @@ Two more ways failed on paper. Neighbours could stop at their old cursors, as de
 
 So the only exact way known is 0.3.0's own state machine: 10,000 lines, and the types and queries under it. The workaround runs just that. If it is to be built in, make it a frozen crate that only turns a folder into a backup.
 0.3.0's simulator can record logs to test that with, as [0.5.0's did](../only-its-own-release-replays-a-log.md).
+
+**A fourth look, on paper only.** Two things above are too strong, and there are two cheaper exact ways.
+
+- The lost disk's own generation is not in doubt. The floor that the depot starts afresh at is the root's cursor, so it names the last report that counted, and a generation's reports count in order.
+- A neighbour that is away holds up nothing new, if the old totals are kept aside and not put in the ledger. The roots answer 503 until it is back in any case.
+
+| Way | Covers | Needs |
+|---|---|---|
+| Have the earlier program make the backup. A package's `preinst` runs while that is still installed, and `migrate` could be given its path | Every folder, where the program is at hand | A script that starts it on a copy of the folder, with no hub in reach. No guess, and none of its code |
+| Subtract. Sum each shared window over that generation's reports, up to the floor. Each neighbour's first step then stops at its cursor in the last of those, and is staged by itself, as a backlog is. The lost depot's sum and count are the difference, and its extremes may be the total's | A folder in which that hub had one generation from the snapshot to the loss. Others are still refused | A stop in each neighbour's welcome, which `staged_through` is, and a part that waits for them all |
+
+The first is the cheapest. There can be no proof that none exists, since the log has every fact.

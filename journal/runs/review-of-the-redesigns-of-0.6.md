@@ -101,7 +101,7 @@ Another model that wrote none of it compared 970b9514 with 39cf38d1. **Nothing w
 |---|---|
 | A hub forgot the roots' version when its machine rebooted, and still vouched. Tests had only restarted its process | Fixed, with a test |
 | Disks and a vault that are put back together agree, so no hub is asked | [Open](../../docs/known-issues/wrong/an-image-of-the-roots-with-their-vault-begins-no-epoch.md), with no test |
-| An owed recheck is lost with its disk. The guide and the judge had excused that | [Open](../../docs/known-issues/wrong/a-recheck-that-is-owed-can-be-lost.md) |
+| An owed recheck is lost with its disk. The guide and the judge had excused that | [Fixed](../owed-rechecks.md) |
 | Only the newest owed gap was sought. One passed reading that was dated ahead held up the others | Both changed, with no new test |
 | Discarding twins, as the guide advises, lost new messages. Only the journal and a remark had that | [Open](../../docs/known-issues/lost-or-doubled/discarding-twins-can-discard-a-new-message.md), with no test |
 | A depot's word on its unsigned copies has no cap | [Open](../../docs/known-issues/theft/a-key-that-is-stolen-during-an-upgrade-waives-its-depots-signatures.md), with no test |

@@ -48,3 +48,35 @@ impl Evaluator {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Floor, Layout, MemoryLog, Monitor, Predicate, Reading, RuleTerms, Sensor, Stage};
+
+    #[test]
+    fn it_reads_a_day_at_a_time_under_the_rules_named_and_skips_days_with_no_readings() {
+        const DAY: Millis = RECHECKED_AT_ONCE;
+        let mut log = MemoryLog::new();
+        for time in [100 * DAY, 100 * DAY + 9000, 300 * DAY] {
+            log.append(time, 1, &[Reading { sensor: 0, time, value: 1 }]).unwrap();
+        }
+        let monitor = |rule| Monitor {
+            rule,
+            terms: RuleTerms { held_for: 5000, ..RuleTerms::default() },
+            predicate: Predicate::constant(true),
+            is_periodic: false,
+            uploads_every: None,
+            sensors: vec![0],
+            period_changes: Vec::new(),
+            former_waits: Vec::new(),
+        };
+        let layout = Layout::new(vec![Sensor::default()].into(), Vec::new(), Default::default(), vec![monitor(0), monitor(1)]);
+        let mut evaluator = Evaluator::at(&log, layout.into(), Floor::NONE, 300 * DAY).unwrap();
+        let mut recheck = |from| evaluator.recheck(&log, (0, &[1].into()), (from, 300 * DAY)).unwrap();
+        let (first, last) = (recheck(0), recheck(101 * DAY + 1));
+        assert_eq!((first.next, last.next), (Some(101 * DAY + 1), None));
+        assert!(first.events.iter().all(|it| (it.rule, it.at) == (1, 300 * DAY)), "{first:?}");
+        assert!(first.events.iter().any(|it| matches!(it.stage, Stage::Run { start, .. } if start == 100 * DAY)));
+    }
+}

@@ -71,7 +71,9 @@ fn with_a_recheck_owed(last_value: i64) -> (World, Time) {
 }
 
 fn is_shown_as_unread(world: &World, start: Time) -> bool {
-    world.shown.0.sources[1].unread.is_some_and(|(from, to)| from <= start + 425_000 && start <= to)
+    let unread = world.shown.0.sources[1].unread;
+    assert_eq!(world.control.state.depots_lacking_runs(), Vec::from_iter(unread.map(|times| (1, times))));
+    unread.is_some_and(|(from, to)| from <= start + 425_000 && start <= to)
 }
 
 fn assert_is_paid(mut world: World, start: Time, runs: &[(Time, Option<Time>)]) {
@@ -137,6 +139,21 @@ fn a_run_that_was_listed_without_a_gap_is_corrected_when_that_has_come() {
     assert_eq!(listed(&world, start), [(390, Some(420))]);
     assert!(world.oracle.gaps.contains(&Gap::RunBesideUnreadLog));
     bring_into_reach(&mut world);
+    assert_is_paid(world, start, &[(0, Some(389)), (390, Some(420))]);
+}
+
+#[test]
+fn the_last_report_under_a_rule_waits_for_the_log_that_a_recheck_needs() {
+    let (mut world, start) = with_a_run_out_of_reach(|world| {
+        put_rule(world, 5000);
+        demand_promises(world, 5000);
+    });
+    world.send(1, &[Reading { sensor: 0, time: start + 389_500, value: COLD }]).unwrap();
+    read(&mut world, 0, COLD, 6000);
+    assert!(is_shown_as_unread(&world, start));
+    world.progress.is_patient = true;
+    delete_rule(&mut world);
+    play(&mut world, &[(Action::Start { node: HOLDER }, 30_000)]);
     assert_is_paid(world, start, &[(0, Some(389)), (390, Some(420))]);
 }
 

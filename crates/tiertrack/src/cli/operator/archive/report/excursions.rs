@@ -1,11 +1,12 @@
 //! A sensor's excursions, as the control room lists them.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::Deserialize;
 use tiertrack_archive::Point;
 use tiertrack_protocol::Selector;
-use tiertrack_query::Time;
+use tiertrack_query::{LONGEST_FOR, Time};
 
 use crate::cli::operator::escape;
 use crate::client::Client;
@@ -96,23 +97,28 @@ impl Excursion {
     }
 }
 
-/// Oldest first. It fails if restored roots have yet to hear again from a depot that `has_had` the sensor.
+/// Oldest first, and why there may be more, if there may. It fails if restored roots have yet to hear again from a depot that `has_had` the sensor.
 pub fn excursions(
     root: &Client,
     sensor: &str,
     depot: Option<&str>,
     period: &Range<Time>,
     has_had: impl Fn(&str) -> bool,
-) -> anyhow::Result<Vec<Excursion>> {
+) -> anyhow::Result<(Vec<Excursion>, Option<String>)> {
     let path = format!("/api/v1/excursions?sensor={}&from={}&to={}", escape(sensor), period.start, period.end - 1);
     let path = path + &depot.map(|depot| format!("&depot={}", escape(depot))).unwrap_or_default();
-    let (mut found, mut after) = (Vec::new(), String::new());
+    let (mut found, mut after, mut why_fewer) = (Vec::new(), String::new(), None);
     loop {
         let mut reply = root.get(&format!("{path}{after}"))?;
         let mut awaited = reply["awaited"].as_array().into_iter().flatten().filter_map(|it| it.as_str());
         if let Some(depot) = awaited.find(|&it| has_had(it)) {
             anyhow::bail!("the roots have been restored, and {depot} has yet to report again; connect it");
         }
+        let lacking = serde_json::from_value::<Option<BTreeMap<String, (Time, Time)>>>(reply["lacking"].take())?;
+        // A run that is missing may go on to either side of those times, for as long as it takes to confirm one.
+        let is_near = |(from, to): (Time, Time)| from - LONGEST_FOR < period.end && period.start <= to + LONGEST_FOR;
+        let depot = lacking.into_iter().flatten().find(|(depot, times)| has_had(depot) && is_near(*times));
+        why_fewer = why_fewer.or(depot.map(|(depot, _)| format!("{depot} lacked a part of its log when it read them")));
         found.extend(serde_json::from_value::<Vec<Excursion>>(reply["excursions"].take())?);
         after = match &reply["next"] {
             serde_json::Value::Null => break,
@@ -124,5 +130,5 @@ pub fn excursions(
     found.retain(|it| first == last || (it.start < last && it.end.is_none_or(|end| end > first || it.start == first)));
     found.reverse();
     found.iter_mut().for_each(|it| it.is_shared = it.values().is_none());
-    Ok(found)
+    Ok((found, why_fewer))
 }

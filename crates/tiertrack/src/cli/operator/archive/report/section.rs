@@ -70,7 +70,7 @@ impl Sources<'_> {
         let (sensor, span) = (self.subject.with_limits(&life.guises[share.guise])?, share.span());
         // An era's last reading stands until the next era begins, and no further.
         let (name, period) = (&sensor.name, span.start..self.period.end.min(span.end + 1));
-        let mut excursions =
+        let (mut excursions, why_fewer) =
             self.excursions(life, &share, &period).await.context("cannot get the excursions from the root")?;
         let mut shared = Vec::from_iter(excursions.iter_mut().flatten().filter(|it| it.is_shared));
         let mut doubts = self.selection.doubts(name);
@@ -141,7 +141,7 @@ impl Sources<'_> {
             withdrawn,
             why_fewer: self.sight.why_fewer(|only| {
                 !(self.may_lack_column && life.is_retired()) && life.is_under(only, self.subject, &share)
-            }),
+            }).or(why_fewer),
         })
     }
 
@@ -155,11 +155,11 @@ impl Sources<'_> {
         life: &Life,
         share: &Share,
         period: &Range<Time>,
-    ) -> anyhow::Result<Option<Vec<Excursion>>> {
-        let Some(root) = self.root else { return Ok(None) };
+    ) -> anyhow::Result<(Option<Vec<Excursion>>, Option<String>)> {
+        let Some(root) = self.root else { return Ok((None, None)) };
         let (name, depot) = (&life.guises[0].name, self.subject.depot.as_deref());
         let has_had = |depot: &str| share.depots.iter().any(|it| **it == *depot);
-        let mut found = tokio::task::block_in_place(|| excursions(root, name, depot, period, has_had))?;
+        let (mut found, why_fewer) = tokio::task::block_in_place(|| excursions(root, name, depot, period, has_had))?;
         for it in found.iter_mut().filter(|it| self.may_be_anothers(life, share, it.times())) {
             it.share();
             let is_beyond = it.start < self.period.start || it.times().end > self.period.end;
@@ -170,7 +170,7 @@ impl Sources<'_> {
                 it.withhold_notes();
             }
         }
-        Ok(Some(found))
+        Ok((Some(found), why_fewer))
     }
 }
 
