@@ -101,7 +101,9 @@ impl Stride<'_> {
                 let add = |owed: &mut Option<OwedRecheck>| *owed = Some(owed.map_or(debt, |it| it.merge(debt)));
                 add(&mut owed);
                 it.round.iter_mut().for_each(|round| add(&mut round.met));
-            } else if self.passes_end_of(monitor) || monitor.terms.ended_after_arrival(first, &layout.stays, &layout.sensors) {
+            } else if self.passes_end_of(monitor)
+                || monitor.terms.ended_after_arrival(first, &layout.stays, &layout.sensors)
+            {
                 it.give_up(debt);
                 it.last_chances.extend(gaps.contains(unread).then_some(to));
             }
@@ -119,7 +121,8 @@ impl Stride<'_> {
     }
 
     fn is_owed(self, debt: OwedRecheck, monitor: &Monitor) -> bool {
-        debt.has_rule(monitor.rule) && monitor.sensors.iter().any(|no| debt.has_stay(self.numbering.relabels.stay(no)[0]))
+        debt.has_rule(monitor.rule)
+            && monitor.sensors.iter().any(|no| debt.has_stay(self.numbering.relabels.stay(no)[0]))
     }
 
     /// Does one slice of a round, or all of it if this `is_last`. Returns whether that has finished it.

@@ -254,7 +254,8 @@ impl Cursors {
         if !coder.one_of(Field::Cursor, &on(11, 0)[..1], &likely, &mut cursor.copied_to) {
             coder.plain(&mut cursor.copied_to);
         }
-        let mut faults = (cursor.broke_at, cursor.reset_at, cursor.hole, cursor.damaged_files, cursor.pending, cursor.unread);
+        let mut faults =
+            (cursor.broke_at, cursor.reset_at, cursor.hole, cursor.damaged_files, cursor.pending, cursor.unread);
         let usual = (last.broke_at, last.reset_at, last.hole, last.damaged_files, last.pending, last.unread);
         coder.usually(context!(Field::Cursor, 12), &usual, &mut faults);
         (cursor.broke_at, cursor.reset_at, cursor.hole, cursor.damaged_files, cursor.pending, cursor.unread) = faults;

@@ -8,9 +8,9 @@ use proptest::option::of;
 use proptest::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tiertrack_protocol::unread::{OwedRecheck, UnreadRuns};
 use tiertrack_protocol::message::*;
 use tiertrack_protocol::time::{ClockOffset, Mono};
+use tiertrack_protocol::unread::{OwedRecheck, UnreadRuns};
 use tiertrack_protocol::{
     Archival, Changes, Cursor, DepotConfig, FreshnessLimit, Intervals, Role, Silence, Silent, Token,
 };

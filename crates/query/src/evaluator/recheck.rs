@@ -71,7 +71,8 @@ mod tests {
             period_changes: Vec::new(),
             former_waits: Vec::new(),
         };
-        let layout = Layout::new(vec![Sensor::default()].into(), Vec::new(), Default::default(), vec![monitor(0), monitor(1)]);
+        let layout =
+            Layout::new(vec![Sensor::default()].into(), Vec::new(), Default::default(), vec![monitor(0), monitor(1)]);
         let mut evaluator = Evaluator::at(&log, layout.into(), Floor::NONE, 300 * DAY).unwrap();
         let mut recheck = |from| evaluator.recheck(&log, (0, &[1].into()), (from, 300 * DAY)).unwrap();
         let (first, last) = (recheck(0), recheck(101 * DAY + 1));

@@ -175,9 +175,8 @@ impl Ruling {
             return Ok(());
         }
         // A new rule looks back only as far as the log can be had.
-        let unreadable_to = self
-            .unread_to(depot, scene)
-            .filter(|_| truth.events.filled_at.is_none_or(|at| Some(at) > self.since));
+        let unreadable_to =
+            self.unread_to(depot, scene).filter(|_| truth.events.filled_at.is_none_or(|at| Some(at) > self.since));
         let is_trimmed = self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(unreadable_to);
         // Nor need it look back for more than a day.
         let last_before = run.readings.iter().rfind(|it| Some(it.logged_at) <= self.since);

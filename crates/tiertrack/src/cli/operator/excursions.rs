@@ -191,7 +191,11 @@ fn tell_what_it_lacks(ExcursionList { awaited, lacking, .. }: &ExcursionList) {
         );
     }
     for (depot, &(from, to)) in lacking {
-        eprintln!("{depot} lacked a part of its log, so this may lack its excursions around {} to {}", rfc3339(from), rfc3339(to));
+        eprintln!(
+            "{depot} lacked a part of its log, so this may lack its excursions around {} to {}",
+            rfc3339(from),
+            rfc3339(to)
+        );
     }
 }
 

@@ -99,7 +99,8 @@ pub(super) async fn list(
     ScopedViewer(viewer): ScopedViewer,
     Query(filter): Query<Filter>,
 ) -> Result<Json<ExcursionList>, ApiError> {
-    let (all, lacking, pages) = root.glance(|state| (state.excursions_with_owners(), state.depots_lacking_runs(), state.pages())).await;
+    let (all, lacking, pages) =
+        root.glance(|state| (state.excursions_with_owners(), state.depots_lacking_runs(), state.pages())).await;
     let (only, reader, now) = (viewer.only.clone(), viewer.who.clone(), root.time());
     viewer.scan(&root, move || select((&all, &lacking), (&pages, now), (&only, &reader), &filter)).await?.map(Json)
 }

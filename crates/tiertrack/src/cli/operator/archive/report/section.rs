@@ -139,9 +139,12 @@ impl Sources<'_> {
             figures,
             excursions,
             withdrawn,
-            why_fewer: self.sight.why_fewer(|only| {
-                !(self.may_lack_column && life.is_retired()) && life.is_under(only, self.subject, &share)
-            }).or(why_fewer),
+            why_fewer: self
+                .sight
+                .why_fewer(|only| {
+                    !(self.may_lack_column && life.is_retired()) && life.is_under(only, self.subject, &share)
+                })
+                .or(why_fewer),
         })
     }
 
