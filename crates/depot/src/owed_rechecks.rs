@@ -71,7 +71,7 @@ impl Stride<'_> {
         let is_too_late = |it: &&&Monitor| {
             it.terms.ended.and_then(|ended| self.facts.heard_at(ended)).is_some_and(|end| end <= self.old.time)
         };
-        if let Some(debt) = owed.filter(|&debt| ends_under(debt).iter().any(|it| is_too_late(it))) {
+        if let Some(debt) = owed.filter(|&debt| ends_under(debt).iter().any(is_too_late)) {
             it.give_up(debt);
         }
         // One that began before the last of the debt was owed would not do.

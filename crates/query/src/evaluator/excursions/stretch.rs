@@ -79,7 +79,7 @@ impl<'a> Reader<'a> {
                 continue;
             }
             let Some(seed) = unless_gone(self.series.before(reading.time + 1))?.flatten() else { continue };
-            let mut stretch = self.around(seed, seed.time, false)?;
+            let Some(mut stretch) = self.around(seed, seed.time, false)? else { continue };
             let is_split = stretch.is_split();
             if is_split {
                 self.read_on(&mut stretch, seed.time, true)?;
@@ -105,7 +105,13 @@ impl<'a> Reader<'a> {
                 first => first,
             };
             let Some(first) = first else { continue };
-            let stretch = self.around(first, range.end - 1, true)?;
+            let mut stretch = self.around(first, range.end - 1, true)?;
+            if stretch.is_none()
+                && let Some(next) = unless_gone(self.series.after(first.time))?.flatten()
+            {
+                stretch = self.around(next, range.end - 1, true)?;
+            }
+            let Some(stretch) = stretch else { continue };
             read_to = stretch.range().end;
             events.push(self.heading(stretch.range(), is_split));
             events.extend(self.runs(&stretch, true));
@@ -148,13 +154,12 @@ impl<'a> Reader<'a> {
         Ok(self.point(reading, unless_gone(self.series.before(reading.time))?))
     }
 
-    /// The stretch from one reading, through the time `to`.
-    fn around(&self, seed: Numbered, to: Time, is_far: bool) -> io::Result<Stretch> {
-        let unknown = Point { reading: seed, previous: None, passes: false, passed: None };
-        let points = [self.look_up(seed)?.unwrap_or(unknown)].into();
-        let mut stretch = Stretch { points, edges: [Edge::Unread; 2], is_last: false };
+    /// The stretch from one reading, through the time `to`. There is none if its verdict needs log that is gone: a guess could end a run.
+    fn around(&self, seed: Numbered, to: Time, is_far: bool) -> io::Result<Option<Stretch>> {
+        let Some(point) = self.look_up(seed)? else { return Ok(None) };
+        let mut stretch = Stretch { points: [point].into(), edges: [Edge::Unread; 2], is_last: false };
         self.read_on(&mut stretch, to, is_far)?;
-        Ok(stretch)
+        Ok(Some(stretch))
     }
 
     fn read_on(&self, stretch: &mut Stretch, to: Time, is_far: bool) -> io::Result<()> {
