@@ -48,7 +48,8 @@ fn subject<'a>(catalog: &'a Catalog, record: &'a ExcursionRecord, id: ExcursionI
 }
 
 fn select(
-    (all, lacking): (&Excursions, &[(u32, (Time, Time))]),
+    all: &Excursions,
+    lacking: &[(u32, (Time, Time))],
     (pages, now): (&Pages, Time),
     (only, reader): (&Selector, &str),
     filter: &Filter,
@@ -102,7 +103,7 @@ pub(super) async fn list(
     let (all, lacking, pages) =
         root.glance(|state| (state.excursions_with_owners(), state.depots_lacking_runs(), state.pages())).await;
     let (only, reader, now) = (viewer.only.clone(), viewer.who.clone(), root.time());
-    viewer.scan(&root, move || select((&all, &lacking), (&pages, now), (&only, &reader), &filter)).await?.map(Json)
+    viewer.scan(&root, move || select(&all, &lacking, (&pages, now), (&only, &reader), &filter)).await?.map(Json)
 }
 
 /// How many excursions need attention.
