@@ -34,3 +34,15 @@ A lost disk, an old image, a clone and restored roots all start from a cursor, s
 
 It excused a run beside log that had been out of reach, for good if the disk had been replaced or the sensor had left. Now it excuses one only while the source says so, and those two excuses are gone.
 It also excuses what a cursor still owes, though the log was only slow. So at rest nothing may be owed whose log is in reach, and nothing given up at a depot that never lacked any.
+
+## What it gained, and what it found
+
+Of the 38 seeds that were late among the first 2,000, 18 no longer are. That is both changes together, since the shorter wait needs the debt to be right. Plan 1343 passes under 24 timings.
+The other 1,962 were not all played again, so that is no new count: seed 918 is now late, at a limit of 0.6%, with its depot reporting on time and owing nothing.
+
+One of the 18, seed 280, at first listed a run twice. A round began at a reading whose `previous` was still in a gap, took it to fail the rule, and so ended a run that went on.
+That guess was as old as restatements, and the long wait had hidden it. Such a reading now begins no stretch. Its plan is kept, and fails without that.
+
+We thought of throwing away a round that meets another gap, which would spare a rebuilt depot a restatement for each piece. But a thaw beside log that is gone for good would then never be listed.
+
+Not measured: what the 80 bytes cost at 30,000 depots, and the pass over all cursors that each request for the list now makes.
