@@ -18,6 +18,15 @@ Nothing changes for a depot of up to 150 sensors.
 | 1,200, and 20 a second, as first designed | 51 | 21.9% |
 | 4,800, and 10 a second, with steps of 4,800 | 0 | 21.7% |
 
+| 2 hubs, a third away for 25 minutes | The median store is current after | The last | The worst minute, of the limit |
+|---|---|---|---|
+| Before | 17 s | 86 s | 71% |
+| As it is now | 1.1 s | 14 s | 62% |
+| With steps of 20,000 | 1.1 s | 1.1 s | 58% |
+
+Before, 168 reports were staged, and 9 other depots turned stale, of which 3 had everyday drops of their own. Now no other turns stale without a drop. A store's outage has 2,700 to 7,300 entries, so a third still take two steps.
+Steps of 20,000 were not kept. In a longer outage each store would put that many into its hub's own report, ahead of the others' news. That was not measured.
+
 ## Wrong guesses
 
 - **That a memory is about 140 rows, so that 1,200 would do.** What was staged had 600 to 2,700 entries, since each reading is in about ten measures. It is the size of the bucket that matters, and not its rate: a store needs about one entry a second, or three at peak.
