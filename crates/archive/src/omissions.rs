@@ -44,8 +44,26 @@ impl Marks {
         };
         self.starts.iter().filter(move |it| !is_held(it.1)).map(|it| it.0).filter(move |&time| {
             let last = self.ends.iter().copied().filter(|&end| end <= time).max().unwrap_or(-1);
-            let between = Ranges::of(last, time);
-            last >= unsigned_to && between.without(&self.kept).is_empty() && self.lost.within(&between).is_empty()
+            // A loss may begin in the log time of the last record before it.
+            let has_loss = !self.lost.within(&Ranges::of(last - 1, time)).is_empty();
+            last >= unsigned_to && Ranges::of(last, time).without(&self.kept).is_empty() && !has_loss
         })
     }
+}
+
+#[test]
+fn a_loss_within_the_log_time_of_the_last_record_is_no_omission() {
+    use crate::section::{Coverage, Order};
+
+    let omissions = |lost: Ranges| {
+        let mut marks = Marks::default();
+        for ((after, to), counts) in [((-1, 10), [0, 5]), ((10, 20), [7, 9])] {
+            let (whole, ends) = (Ranges::of(after, to), counts.map(|count| Mark { count, boot: 1 }).into());
+            let coverage = Coverage { kept: whole.without(&lost), lost: lost.within(&whole), ..Coverage::default() };
+            let order = Some(Order { marks: ends, ..Order::default() }.into());
+            marks.add(&Section { depot: "d1".into(), coverage, blocks: Vec::new(), order, is_forged: false });
+        }
+        marks.omissions(-1).count()
+    };
+    assert_eq!([Ranges::of(9, 10), Ranges::of(8, 9), Ranges::default()].map(omissions), [0, 1, 1]);
 }

@@ -17,7 +17,7 @@ pub struct Piece {
     /// It accounts for the log times that are later than `after`, up to and including `to`.
     pub after: Time,
     pub to: Time,
-    /// The parts of that stretch that nobody in reach has.
+    /// The parts of that stretch that nobody in reach has, or has all of.
     pub lost: Ranges,
     /// And those in which, as the log itself says, readings may have been destroyed before they counted.
     pub destroyed: Ranges,

@@ -75,6 +75,8 @@ pub(super) enum Step {
 #[derive(PartialEq)]
 pub(super) struct Asking {
     pub after: Time,
+    /// What the copy has of the first log time. The rest of the log may begin in that same millisecond.
+    pub held: Vec<Stretch>,
     pub so_far: Vec<Stretch>,
     pub rest: Wanted,
 }
@@ -99,10 +101,10 @@ pub(super) struct Outcome {
 
 impl Outcome {
     pub fn of(piece: &Piece, is_supplied: bool) -> Outcome {
-        let (end, is_lost) = (piece.marks.map(|marks| marks.1), !piece.lost.is_empty());
+        let is_lost = !piece.lost.is_empty();
         Outcome {
             times: (piece.after, piece.to),
-            end,
+            end: piece.marks.map(|marks| marks.1).filter(|_| !is_lost),
             fleet: piece.fleets.at(piece.to).filter(|_| !is_lost),
             is_lost,
             is_supplied,

@@ -29,13 +29,13 @@ impl Hub {
         let Some(progress) = self.progress(name).filter(|progress| progress.step == Step::Idle) else { return };
         match progress.next(every, clock) {
             None => {}
-            Some((times, Next::Depot)) => self.lack(name, times, false),
+            Some((times, Next::Depot)) => self.lack(name, times, None),
             Some((times, Next::Nowhere)) => self.gather_records(name, times, Vec::new(), false),
             Some((times, Next::Copy(end))) => {
                 let query = Query { most: PIECE_RECORDS as u64, ..Query::new(name, end, times.0, times.1) };
                 match self.read_copy(query, COPY_PATIENCE) {
                     Some(id) => self.pieces().expect("it has the depot").note_read(id, name, times, clock),
-                    None => self.lack(name, times, false),
+                    None => self.lack(name, times, None),
                 }
             }
         }
@@ -44,21 +44,25 @@ impl Hub {
     /// `None` if the copy's disk has failed.
     pub(crate) fn archive_read(&mut self, id: RequestId, trace: Option<Trace>) {
         let Some((name, (after, to))) = self.pieces().and_then(|pieces| pieces.take_read(id)) else { return };
-        let Some(Trace { stretches, lacks, to, .. }) = trace else { return self.lack(&name, (after, to), false) };
+        let Some(Trace { mut stretches, lacks, to, .. }) = trace else { return self.lack(&name, (after, to), None) };
         match lacks.first() {
-            Some(lack) if lack.after <= after => self.lack(&name, (after, lack.to), true),
+            Some(lack) if lack.after <= after => {
+                stretches.retain(|it| it.end().count < lack.end.count);
+                self.lack(&name, (after, lack.to), Some(stretches))
+            }
             lack => self.gather_records(&name, (after, lack.map_or(to, |lack| lack.after)), stretches, false),
         }
     }
 
-    /// The copy cannot give these times. If it `may_fill` that itself, to ask too would send it over the link twice.
-    fn lack(&mut self, name: &str, (after, to): Times, may_fill: bool) {
+    /// The copy cannot give these times. If it could be read, it has `held` some records of the first, or none. It may then fill the rest
+    /// itself, and to ask too would send that over the link twice.
+    fn lack(&mut self, name: &str, (after, to): Times, held: Option<Vec<Stretch>>) {
         let Some(progress) = self.progress(name) else { return };
         let (conn, is_drained) =
             (progress.conns.first().copied(), progress.source.as_ref().is_some_and(|it| it.is_drained));
         let is_here = conn.and_then(|conn| self.links.get(&conn)).is_some_and(|link| link.is_reporting() || is_drained);
         let (clock, fetch) =
-            (self.clock, conn.filter(|_| may_fill).map_or(Fetch::None, |it| self.copy_fetch(it, after)));
+            (self.clock, conn.filter(|_| held.is_some()).map_or(Fetch::None, |it| self.copy_fetch(it, after)));
         let progress = self.progress(name).expect("it was there a moment ago");
         let since = *progress.lacks_since.insert(progress.lacks_since.filter(|_| fetch != Fetch::Now).unwrap_or(clock));
         if !is_here {
@@ -66,7 +70,8 @@ impl Hub {
         } else if fetch != Fetch::None && clock - since < COPY_PATIENCE {
             progress.step = Step::Waiting;
         } else {
-            progress.step = Step::Asking(Asking { after, so_far: Vec::new(), rest: Wanted { after, to, skip: 0 } });
+            let (held, rest) = (held.unwrap_or_default(), Wanted { after, to, skip: 0 });
+            progress.step = Step::Asking(Asking { after, held, so_far: Vec::new(), rest });
             self.ask_depot(name);
         }
     }
@@ -86,19 +91,23 @@ impl Hub {
         let Some(progress) = self.progress(&name).filter(|progress| progress.conns.contains(&conn)) else {
             return Ok(());
         };
-        let Step::Asking(Asking { after, so_far, rest }) = &mut progress.step else { return Ok(()) };
+        let Step::Asking(Asking { after, held, so_far, rest }) = &mut progress.step else { return Ok(()) };
         let follows = so_far.last().zip(records.stretches.first()).is_none_or(|(last, next)| last.end() == next.parent);
         // It may answer an ask that has been overtaken.
         if records.after != rest.after || records.to > rest.to || !follows {
             return Ok(());
         }
         if is_gone && *after == rest.after {
-            let (after, to) = (*after, records.to);
+            let (after, to, held) = (*after, records.to, std::mem::take(held));
             if progress.anchor.is_none_or(|anchor| anchor.0 != to) {
                 // The copy may have these times, and lack only the way back to them.
                 progress.step = Step::Tracing(to);
                 let end = progress.source.as_ref().map(|source| source.cursor.mark()).unwrap_or_default();
                 self.find_mark(name, end, to);
+            } else if !held.is_empty() {
+                // Nobody can say that no other record shared their log time, so that is called lost too.
+                let piece = self.piece_of(&name, (after, after + 1), held);
+                self.gather(&name, Piece { lost: Ranges::of(after, after + 1), ..piece }, false);
             } else if !progress.is_known_lost((after, to)) {
                 self.gather(&name, Piece { after, to, lost: Ranges::of(after, to), ..Piece::default() }, true);
             }
@@ -128,14 +137,19 @@ impl Hub {
         }
     }
 
+    fn gather_records(&mut self, name: &str, times: Times, stretches: Vec<Stretch>, is_supplied: bool) {
+        let piece = self.piece_of(name, times, stretches);
+        self.gather(name, piece, is_supplied);
+    }
+
     /// They are an unbroken run of the log, which may go on past these times.
-    fn gather_records(&mut self, name: &str, (after, to): Times, mut stretches: Vec<Stretch>, is_supplied: bool) {
+    fn piece_of(&mut self, name: &str, (after, to): Times, mut stretches: Vec<Stretch>) -> Piece {
         stretches.iter_mut().for_each(|stretch| part_at_time(stretch, to));
         let parent = stretches.first().map(|stretch| stretch.parent);
         let batches =
             Vec::from_iter(stretches.into_iter().flat_map(|it| it.batches).take_while(|it| it.logged_at <= to));
         let parent = parent.filter(|_| !batches.is_empty()).or_else(|| self.progress(name)?.mark_at(after));
         let marks = parent.map(|parent| (parent, batches.iter().fold(parent, Mark::after)));
-        self.gather(name, Piece { after, to, marks, batches, ..Piece::default() }, is_supplied);
+        Piece { after, to, marks, batches, ..Piece::default() }
     }
 }

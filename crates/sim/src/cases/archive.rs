@@ -14,6 +14,7 @@ use crate::question::{Aggregate, Bound, Question};
 use crate::roster::Node;
 use crate::sensors::Temper;
 use crate::trial::come_to_rest;
+use crate::truth::Fact;
 use crate::world::World;
 
 /// Its first depot keeps readings for no time at all, and the archive has been down for ten minutes.
@@ -147,6 +148,28 @@ fn all_that_was_covered_of_a_lost_disk_is_archived_from_the_copy() {
         after(&mut world, Action::Start { node: Node::Depot(0) }, 30_000);
         let source = heal(&mut world);
         assert_eq!((source.reset_at.is_some(), source.unarchived, world.unstored(0)), (true, None, 0));
+    }
+}
+
+/// The hub's disk is full for the depot's last seconds, so those are a hole.
+#[test]
+fn all_that_was_copied_before_a_hole_is_archived() {
+    for (is_archive_down, full_for) in [(true, 5000), (true, 70_000), (false, 5000)] {
+        let mut world = World::new(Plan { has_archive: true, ..calm(1, 2) }, false).unwrap();
+        world.run_for(100_000).unwrap();
+        if is_archive_down {
+            after(&mut world, Action::ArchiveDown { millis: HOUR }, 90_000);
+        }
+        after(&mut world, Action::HubDisk { hub: 0, fault: DiskFault::Full }, full_for);
+        after(&mut world, Action::Wipe { depot: 0 }, 3000);
+        let source = &world.shown.0.sources[0];
+        let (copied_to, covered_to) = source.copied_to.zip(source.covered_to).unwrap();
+        after(&mut world, Action::HubDisk { hub: 0, fault: DiskFault::Well }, 0);
+        let source = heal(&mut world);
+        let is_uncopied = |it: &&Fact| (copied_to + 1..=covered_to).contains(&it.logged.logged_at);
+        let uncopied = world.oracle.truths[0].facts.iter().filter(is_uncopied).count();
+        assert!(uncopied > 0 && source.unarchived.is_some());
+        assert_eq!(world.unstored(0), uncopied, "{is_archive_down} {full_for}");
     }
 }
 
