@@ -160,17 +160,18 @@ impl<L: Log> Depot<L> {
         self.parents.on_heartbeat(now.mono, conn, heartbeat);
         self.set_clock(now, conn, heartbeat);
         let root_time = self.root_time_by(now.mono, conn, &heartbeat);
+        let is_timely = self.parents.clock(conn).is_some_and(|(_, is_timely)| is_timely);
         if let Some(session) = self.session.as_mut().filter(|session| session.conn == conn) {
             session.on_heartbeat(now.mono, heartbeat);
             self.confirmed = self.confirmed.max(heartbeat.confirmed.min(self.sealed));
             self.snapshots.forget_before(self.confirmed);
             if let Some(time) = root_time {
                 self.root_time = time;
-                self.clock.steer(now, time);
+                self.clock.steer(now, time, is_timely);
             }
         } else if let Some(time) = root_time.filter(|_| self.session.is_none() && !heartbeat.no_root) {
             // A wait for a welcome counts towards the time that the root must insist, or the two would add up.
-            self.clock.steer(now, time);
+            self.clock.steer(now, time, is_timely);
         }
     }
 

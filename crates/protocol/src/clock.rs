@@ -226,8 +226,8 @@ impl LogClock {
         self.rest = rest;
     }
 
-    /// `root` is the root's wall time, less however long it took to arrive.
-    pub fn steer(&mut self, now: Now, root: Time) {
+    /// `root` is the root's wall time, less however long it took to arrive. Unless it `is_timely`, that may have been long.
+    pub fn steer(&mut self, now: Now, root: Time, is_timely: bool) {
         let (log, wall) = (self.at(now), now.wall.to_time());
         let lead = Duration::between(root, wall);
         let earliest = if (Duration::ZERO..CLOCKS_AGREE).contains(&lead) { wall } else { root };
@@ -247,6 +247,8 @@ impl LogClock {
         // It is the log that is behind if the wall clock is about where the root is, though too far off to spare it the wait.
         let is_seconded = lead.abs() < ROOT_TIME_DELAY;
         if log > latest {
+            // With no wall clock to go by, a late word cannot show that the log is ahead.
+            let latest = if is_timely || latest == wall { latest } else { (root + ROOT_TIME_DELAY).min(log) };
             self.excess = Duration::between(latest, log).min((DEPOT_CLOCK_WAIT + self.rest) / Self::SLEW);
         } else if supported || is_seconded || !self.wall_was_right || earliest <= log + LONGEST_LEAP {
             self.offset += Duration::between(log, earliest).max(Duration::ZERO);
@@ -268,9 +270,9 @@ mod tests {
     fn error_after_a_minute(wall_error: Millis, root_error: Millis) -> Millis {
         let at = |mono| Now::from_millis(mono, T + mono + wall_error);
         let mut clock = LogClock::new(Now::from_millis(0, T), Some(T - 5000));
-        clock.steer(Now::from_millis(0, T), T);
+        clock.steer(Now::from_millis(0, T), T, true);
         for mono in (4000..=60_000).step_by(4000) {
-            clock.steer(at(mono), T + mono + root_error);
+            clock.steer(at(mono), T + mono + root_error, true);
         }
         clock.at(at(60_000)) - (T + 60_000)
     }
@@ -301,7 +303,7 @@ mod tests {
         let was_set = clock.is_set();
         clock.set(at(100), T + 100);
         let first = clock.at(at(100)) - (T + 100);
-        (4000..=20_000).step_by(4000).for_each(|mono| clock.steer(at(mono), T + mono));
+        (4000..=20_000).step_by(4000).for_each(|mono| clock.steer(at(mono), T + mono, true));
         assert!(clock.is_confirmed);
         (was_set, first, clock.at(at(20_000)) - (T + 20_000))
     }

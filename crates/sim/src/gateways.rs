@@ -127,6 +127,7 @@ impl World {
         receipt: &Receipt,
         marks: &[Mark],
     ) -> Result<()> {
+        self.judge_start(node, depot);
         let (at, site) = (self.now, self.site(node));
         let now = site.clock.now(at);
         let log_time = site.process.as_ref().expect("it has just answered").status(now).log_time;
@@ -134,7 +135,7 @@ impl World {
         ensure!(!self.plan.true_clocks || error.abs() <= 250, "log time is not true: by {error} ms");
         if is_years_out(log_time, at) {
             let machines = [&self.sites[depot]].into_iter().chain(self.copies.get(&depot).map(|copy| &copy.site));
-            let lead = machines.map(|it| it.believed_lead).max().unwrap_or(0);
+            let lead = machines.map(|it| it.fast_starts.believed_lead()).max().unwrap_or(0);
             let was_believed = (0..=lead + 1000).contains(&(log_time - (EPOCH + at)));
             ensure!(was_believed, "log time has followed a wrong clock: to {log_time}");
             self.oracle.gaps.insert(Gap::FastClockPassesForDowntime);

@@ -6,7 +6,7 @@ use tiertrack_depot::{Config, Depot, Pace};
 use tiertrack_protocol::signing::PretendKey;
 use tiertrack_query::{Log, Mark, Millis, Reading, Time};
 
-use super::clock::{Clock, DAY, EPOCH, Instant, NEVER};
+use super::clock::{Clock, Instant, NEVER};
 use super::delivery::Delivery;
 use super::disk::Disk;
 use super::plan::Plan;
@@ -14,6 +14,7 @@ use super::question::LONGEST_FOR;
 use super::roster::{Node, Roster};
 use super::sensors::Sensors;
 use super::survivors::Holdings;
+use super::wrong_boots::FastStarts;
 
 pub struct Site {
     pub process: Option<Depot<Disk>>,
@@ -31,8 +32,7 @@ pub struct Site {
     pub keeps_witness: bool,
     pub was_full: bool,
     pub clock: Clock,
-    /// The fastest that its clock has been at a start which it could not tell from one after a week's downtime or less.
-    pub believed_lead: Millis,
+    pub fast_starts: FastStarts,
     pub sensors: Sensors,
     /// How its gateways reorder what the sensors read, if they do.
     pub delivery: Option<Delivery>,
@@ -80,7 +80,7 @@ impl Site {
             keeps_witness: plan.seed % 3 == 1,
             was_full: false,
             clock: Clock::new(rng, plan.true_clocks),
-            believed_lead: 0,
+            fast_starts: FastStarts::default(),
             sensors: Sensors::new(rng.fork(), plan.unruly_sensors),
             delivery: None,
             heard: Vec::new(),
@@ -113,9 +113,7 @@ impl Site {
         self.clock.restart(rng, at);
         self.boot = rng.u64(1..);
         let wall = self.clock.now(at).wall.to_time();
-        if self.idle_disk.last_time().is_some_and(|last| wall - last <= 7 * DAY) {
-            self.believed_lead = self.believed_lead.max(wall - (EPOCH + at));
-        }
+        self.fast_starts.note(at, wall, self.idle_disk.last_time());
         let hubs = self.hubs.iter().map(|&hub| Node::Hub(hub).route()).collect();
         let config = Config {
             hubs,

@@ -17,6 +17,39 @@ use super::world::World;
 /// No other fault of a clock comes to this much, so a time that is further out has been taken from a wrong boot.
 const MOST_ERROR: Millis = 2 * DAY;
 
+/// A depot's starts with a fast clock that it could not tell from ones after a week's downtime or less.
+#[derive(Default)]
+pub struct FastStarts {
+    believed_lead: Millis,
+    /// When the last was, and how fast, until it is known whether a root could have overruled it.
+    unjudged: Option<(Instant, Millis)>,
+}
+
+impl FastStarts {
+    pub fn note(&mut self, at: Instant, wall: Time, last_logged: Option<Time>) {
+        self.believed_lead = self.believed_lead();
+        self.unjudged = last_logged.filter(|last| wall - last <= 7 * DAY).map(|_| (at, wall - (EPOCH + at)));
+    }
+
+    pub fn believed_lead(&self) -> Millis {
+        self.unjudged.map_or(0, |it| it.1).max(self.believed_lead)
+    }
+}
+
+impl World {
+    /// Call with each receipt. A start excuses nothing if the roots have been in reach ever since. A depot waits only 2.5 s for them, so
+    /// that takes a path through whichever hub it dials, and no packet lost or held up.
+    pub fn judge_start(&mut self, node: Node, depot: usize) {
+        let Some((at, lead)) = self.site_mut(node).fast_starts.unjudged.take() else { return };
+        let is_clear = |&hub: &usize| self.progress.has_had_path_since(depot, &[hub]).is_some_and(|since| since <= at);
+        let is_quick = self.plan.weather.loss_percent == 0 && !self.plan.slows_a_link();
+        if !(node == Node::Depot(depot) && is_quick && self.sites[depot].hubs.iter().all(is_clear)) {
+            let believed = &mut self.site_mut(node).fast_starts.believed_lead;
+            *believed = lead.max(*believed);
+        }
+    }
+}
+
 impl Plan {
     /// The second plan of this seed, if it has one.
     pub fn with_wrong_boots(&self) -> Option<Plan> {

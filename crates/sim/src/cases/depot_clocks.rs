@@ -356,3 +356,77 @@ fn starts_with_ever_faster_clocks_pass_for_downtime_if_no_root_is_in_reach() {
         assert_eq!(world.sites[0].refusing_since.is_none(), is_believed);
     }
 }
+
+#[test]
+fn with_a_root_in_reach_they_are_overruled() {
+    let mut world = network();
+    [26 * HOUR, 8 * DAY].into_iter().for_each(|error| after(&mut world, Action::Reboot { depot: 0, error }, 30_000));
+    assert!(error_of_log(&world).abs() <= 2000, "{}", error_of_log(&world));
+}
+
+/// A depot waits for no root over a leap of under 25 hours, so these do take its log days ahead.
+#[test]
+fn the_judge_excuses_no_start_that_a_root_could_have_overruled() {
+    for is_cut_off in [true, false] {
+        let mut world = network();
+        if is_cut_off {
+            after(&mut world, Action::cut(DEPOT, None), 1000);
+        }
+        [20, 40]
+            .into_iter()
+            .for_each(|hours| after(&mut world, Action::Reboot { depot: 0, error: hours * HOUR }, 5000));
+        after(&mut world, Action::Reboot { depot: 0, error: 60 * HOUR }, 0);
+        let complaint = world.run_for(5000).err().map(|error| format!("{error:#}"));
+        assert_eq!(complaint.as_ref().map(|it| it.contains("followed a wrong clock")), (!is_cut_off).then_some(true));
+    }
+}
+
+fn error_of_log(world: &World) -> Time {
+    let site = &world.sites[0];
+    site.process.as_ref().unwrap().status(site.clock.now(world.now)).log_time - (EPOCH + world.now)
+}
+
+/// In both runs it is off for 15 s by its clock, which then steps 5 s ahead.
+#[test]
+fn a_slow_start_is_not_made_up_until_a_root_is_in_reach() {
+    for (error, off_for) in [(-5000, 20_000), (0, 15_000)] {
+        let mut world = network();
+        after(&mut world, Action::cut(DEPOT, None), 0);
+        after(&mut world, Action::Unplug { node: DEPOT }, off_for);
+        after(&mut world, Action::Reboot { depot: 0, error }, 5000);
+        after(&mut world, Action::SetClock { node: DEPOT, error: error + 5000 }, 120_000);
+        assert!((error_of_log(&world) - error).abs() <= 250, "{}", error_of_log(&world));
+        after(&mut world, Action::SetClock { node: DEPOT, error: 0 }, 0);
+        after(&mut world, Action::Mend { node: DEPOT }, 30_000);
+        assert!(error_of_log(&world).abs() <= 250, "{}", error_of_log(&world));
+    }
+}
+
+/// How far out its log is a minute after its clock has been put right, and then once its link is quick again.
+fn errors_over_a_slow_link(delay: Millis, deaf: bool, fault: Action) -> [Time; 2] {
+    let mut world = network();
+    // On such a link a depot may turn stale early, which the judge allows only for a delay that is in the plan.
+    world.has_own_checker = true;
+    after(&mut world, Action::SetClock { node: Node::Root(0), error: 0 }, 0);
+    after(&mut world, Action::Reboot { depot: 0, error: 0 }, 30_000);
+    after(&mut world, Action::Cut { node: DEPOT, other: None, delay: Some(delay), deaf, mute: false }, 1000);
+    after(&mut world, fault, 120_000);
+    [(Action::SetClock { node: DEPOT, error: 0 }, 60_000), (Action::Mend { node: DEPOT }, 30_000)].map(
+        |(action, millis)| {
+            after(&mut world, action, millis);
+            error_of_log(&world)
+        },
+    )
+}
+
+#[test]
+fn a_late_word_does_not_drag_back_a_true_log_while_its_clock_is_wrong() {
+    let errors = errors_over_a_slow_link(4000, false, Action::SetClock { node: DEPOT, error: -8000 });
+    assert!(errors.iter().all(|error| error.abs() <= 250), "{errors:?}");
+}
+
+#[test]
+fn a_log_that_starts_from_a_late_word_stays_behind_until_one_is_timely() {
+    let [slow, quick] = errors_over_a_slow_link(6000, true, Action::BootYearsOut { node: DEPOT, error: -EPOCH });
+    assert!((-6250..-2000).contains(&slow) && quick.abs() <= 250, "{slow} and {quick}");
+}
