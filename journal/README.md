@@ -344,7 +344,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [Fixes of histories, labels and starvation for 0.5](runs/later-fixes-of-0.5.md)
 - [The last fixes of 0.5, and the regressions that they brought](runs/last-fixes-of-0.5.md)
 - [The last check of 0.5](runs/last-check-of-0.5.md)
-- [The harsh run at 40 hubs, on a busy machine](runs/the-harsh-run-of-0.6.md)
+- [The harsh run at 40 hubs, on a busy machine](runs/the-harsh-run-of-0.6.md), and [what its violations were](runs/the-harsh-run-traced.md)
 - [A review of upgrades and going back](runs/review-of-going-back.md), and [one of its fixes](runs/review-of-editions.md)
 - [A second reading of the redraw, the single build and the checker's one history](runs/review-of-the-redraw.md)
 - [A second reading of the limits, closed issues and changed tests of 0.6](runs/review-of-the-redesigns-of-0.6.md)

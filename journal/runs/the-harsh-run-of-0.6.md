@@ -29,7 +29,7 @@ The same record was then judged twice. It has 39,090,684 readings that count, al
 **The checker was wrong.** Five depots were minutes behind when they were wiped, so their hubs had readings that had yet to count. Each logged those again after the lab had read its log, and the checker took them for missing or invented.
 It now goes on from the end of such a log in the archive, and holds that to the receipts too.
 
-What is left:
+What was left, and has [since been traced](the-harsh-run-traced.md) as far as it could be:
 
 - **Counts.** Only one was printed, at the close: a depot that was still stale had not been counted in full. Some hub was throttled in 99.5% of the answers, and the close came after 218 s.
 - **The archive.** All that were printed are of `archived_to` trailing by over two minutes.

@@ -1,4 +1,4 @@
-//! Checks that working roots keep answering, and with the right time.
+//! Checks that working roots keep answering.
 //!
 //! Every other check looks at the answers that came, so a root or a stream that says nothing would pass them all.
 
@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use super::faults::{Fault, Faults, Node, clear_of};
 use super::record::{Answered, Form, Watched};
 use super::violation::{Kind, Violations};
-use super::{GRACE, Ms, STALE_AFTER, WORST_TIME_ERROR};
+use super::{GRACE, Ms, STALE_AFTER};
 
 /// How long one working root may go without an answer in each form. Roots take turns to be asked for a reply.
 const PATIENCE: [(Form, Ms); 2] = [(Form::Change, STALE_AFTER), (Form::Reply, GRACE)];
@@ -25,13 +25,6 @@ pub fn check(watched: &Watched, faults: &Faults, found: &mut Violations) {
         }
     }
     check_restores(watched, faults, found);
-    let wrong_clocks = faults.wrong_clocks(None);
-    for &Answered { received, time, moment, .. } in &watched.answers {
-        let is_years_out = (time - received).abs() > WORST_TIME_ERROR;
-        if is_years_out || time != moment && clear_of(&wrong_clocks, received - GRACE, received) {
-            found.add(Kind::Clock, received, || format!("an answer's `time` is off by {} ms", time - received));
-        }
-    }
 }
 
 /// Restored roots answer within 30 s, whichever depots are away.

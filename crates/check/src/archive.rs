@@ -106,7 +106,7 @@ fn check_pace(
         if *from > backlog_until {
             worst = worst.max(lag);
             if lag > MOST_LAG {
-                found.add(Kind::Archive, *from, || format!("{name} is archived {lag} ms behind: {source:?}"));
+                found.add(Kind::ArchiveLate, *from, || format!("{name} is archived {lag} ms behind: {source:?}"));
             }
         }
         before = Some(seen);
@@ -165,9 +165,11 @@ impl Case<'_> {
                 missing.push((logged_at, reading));
             }
         }
-        if let Some((first, last)) = missing.first().zip(missing.last()) {
+        let (claimed, awaited): (Vec<_>, Vec<_>) = missing.into_iter().partition(|it| Some(it.0) <= archived_to);
+        for (kind, missing) in [(Kind::Archive, claimed), (Kind::ArchiveLate, awaited)] {
+            let Some((first, last)) = missing.first().zip(missing.last()) else { continue };
             let count = missing.len();
-            found.add(Kind::Archive, first.0, || {
+            found.add(kind, first.0, || {
                 format!("{name} is archived to {archived_to:?}, but lacks {count} readings: {first:?} to {last:?}")
             });
         }

@@ -53,7 +53,7 @@ pub fn check(fleet: &Fleet, depot: usize, watched: &Watched, faults: &Faults, fo
             outcome.merge(Outcome { current: 1, trailing: u64::from(copied_to != source.covered_to) });
             let trails_by = |lag| copied_to < source.covered_to.map(|to| to - lag);
             if trails_by(MOST_LAG + entry.leeway()) || trails_by(MOST_LAG) && has_trailed_for_long(seen) {
-                found.add(Kind::Copy, *from, || format!("{name} is current, but is not being copied: {source:?}"));
+                found.add(Kind::CopyLate, *from, || format!("{name} is current, but is not being copied: {source:?}"));
             }
         }
     }

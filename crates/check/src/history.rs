@@ -8,13 +8,13 @@
 use std::collections::{HashMap, HashSet};
 
 use super::corrections::Step;
-use super::faults::{Faults, may_be_mistimed};
+use super::faults::Faults;
 use super::fleet::Fleet;
 use super::record::Watched;
 use super::sent::{Reading, Sent};
 use super::violation::{Kind, Violations};
 use super::witness::Witness;
-use super::{Ms, WORST_TIME_ERROR};
+use super::{Ms, clocks};
 
 pub struct History {
     /// `logged_at` and the readings under it, in log order. Those of one batch are in order of time.
@@ -37,12 +37,7 @@ impl History {
     ) -> History {
         let name = &fleet.depots[depot].name;
         found.merge(sent.violations.clone());
-        let wrong_clocks = faults.wrong_clocks(Some(depot));
-        for &(at, logged_at) in &sent.mistimed {
-            if (logged_at - at).abs() > WORST_TIME_ERROR || !may_be_mistimed(&wrong_clocks, at, logged_at > at) {
-                found.add(Kind::Clock, at, || format!("{name} logged at {logged_at}, outside its request"));
-            }
-        }
+        clocks::check_receipts(name, depot, sent, watched, faults, found);
         let refused = Vec::from_iter(sent.batches.iter().flat_map(|batch| &batch.rejected));
         if let Some(good) = refused.first() {
             found.add(Kind::Receipt, good.time, || format!("{name} rejected {} such as {good:?}", refused.len()));

@@ -11,6 +11,7 @@
 mod answering;
 pub mod api;
 pub mod archive;
+mod clocks;
 pub mod copies;
 pub mod corrections;
 pub mod epochs;
@@ -163,6 +164,7 @@ pub fn judge(
         rows::check_while_well(&questions, watched, faults, is_waived, &mut verdict.violations);
     verdict.violations.merge(watched.excursions.check_lists(fleet, watched.end));
     answering::check(watched, faults, &mut verdict.violations);
+    clocks::check_answers(watched, faults, &mut verdict.violations);
     match watched.snapshots.last() {
         Some(last) if watched.closed => rows::check_settled(&questions, last, watched.end, &mut verdict.violations),
         _ => verdict.violations.add(Kind::Progress, watched.end, || "no closing answer came".into()),

@@ -294,15 +294,15 @@ impl Case<'_> {
         }
     }
 
-    /// Promise 1: in the end, everything counts.
+    /// Promise 1: in the end, everything counts. A count that does not fit its own coverage has been found already, as in any answer.
     fn check_closing(&self, found: &mut Violations) {
         let Some(closing) = self.watched.snapshots.last().filter(|_| self.watched.closed) else { return };
         let (source, all) = (&closing.sources[self.depot], self.history.readings());
         if source.step != self.fleet.corrections.len() {
             found.add(Kind::Progress, closing.moment, || format!("{} lacks the last fleet: {source:?}", self.name));
         }
-        if source.readings != all || source.pending > 0 {
-            found.add(Kind::Count, closing.moment, || {
+        if self.history.readings_to(source.covered_to) < all || source.pending > 0 {
+            found.add(Kind::CountLate, closing.moment, || {
                 format!("{} acknowledged {all} in all, but {source:?}", self.name)
             });
         }

@@ -48,10 +48,42 @@ pub enum Kind {
     Ineffective,
     /// Promise 7: an excursion is missing, listed twice or misdescribed, or has lost its id or its acknowledgement.
     Excursion,
-    /// Promise 8: the archive is behind, lacks a reading that it should have, or has one that it should not.
+    /// Promise 8: the archive lacks a reading that `archived_to` claims, or has one that it should not.
     Archive,
-    /// `copied_to` is ahead or behind, or hubs' disks lack readings that they should have.
+    /// `copied_to` is ahead, or hubs' disks lack readings that they should have.
     Copy,
+    /// At the close, some of a depot's readings were pending or past its `covered_to`.
+    CountLate,
+    /// `archived_to` trails, or had not reached a depot's last reading by the close.
+    ArchiveLate,
+    /// `copied_to` trails.
+    CopyLate,
+    /// `logged_at` was still behind 30 s after its depot's clock was put right, and the roots had yet to hear from it.
+    ClockLate,
+}
+
+/// What a kind of violation says of a run. Any of them fails it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Harm {
+    /// Something was lost or misstated, or the checker cannot rule that out.
+    Wrong,
+    /// All that was said was true, but something took too long or never came.
+    Late,
+    /// A node died, or a fault had no effect.
+    Other,
+}
+
+impl Kind {
+    pub fn harm(self) -> Harm {
+        use Kind::*;
+        match self {
+            Count | Bound | Coverage | Backward | HiddenStale | WronglyStale | Reset | Receipt | Clock | Malformed
+            | Lost | Alarm | Excursion | Archive | Copy => Harm::Wrong,
+            Progress | CountLate | ArchiveLate | CopyLate | ClockLate => Harm::Late,
+            Crash | Ineffective => Harm::Other,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -90,6 +122,12 @@ impl Violations {
         self.0.values().map(|tally| tally.count).sum()
     }
 
+    /// Each harm is there, if only as a zero.
+    pub fn by_harm(&self) -> BTreeMap<Harm, u64> {
+        let count = |harm| self.0.iter().filter(|it| it.0.harm() == harm).map(|it| it.1.count).sum();
+        [Harm::Wrong, Harm::Late, Harm::Other].map(|harm| (harm, count(harm))).into()
+    }
+
     pub fn counts(&self) -> BTreeMap<Kind, u64> {
         self.0.iter().map(|(kind, tally)| (*kind, tally.count)).collect()
     }
@@ -102,6 +140,10 @@ impl fmt::Display for Violations {
             for (time, evidence) in &tally.examples {
                 writeln!(f, "  at {time}: {evidence}")?;
             }
+        }
+        if !self.0.is_empty() {
+            let [wrong, late, other] = [Harm::Wrong, Harm::Late, Harm::Other].map(|harm| self.by_harm()[&harm]);
+            writeln!(f, "IN ALL {wrong} lost or misstated, {late} only late, and {other} crashes or idle faults")?;
         }
         Ok(())
     }

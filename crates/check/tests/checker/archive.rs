@@ -10,6 +10,7 @@ use crate::honest::{Run, at, covered, fleet};
 use crate::{LAST, found};
 
 const BROKEN: [Kind; 1] = [Kind::Archive];
+const LATE: [Kind; 1] = [Kind::ArchiveLate];
 
 fn with_archive(run: &mut Run) {
     for source in run.frames.iter_mut().flat_map(|frame| &mut frame.sources) {
@@ -62,7 +63,7 @@ fn rejects_a_reading_that_is_missing_altered_or_repeated() {
     assert_eq!(doctored(|run| _ = holdings(run, 0).sensors[0].1.pop()), BROKEN);
     assert_eq!(doctored(|run| holdings(run, 0).sensors[0].1[7].1 += 1), BROKEN);
     assert_eq!(doctored(|run| holdings(run, 0).sensors[0].1.extend_from_within(7..8)), BROKEN);
-    assert_eq!(doctored(|run| run.archive.as_mut().unwrap().was_awaited = true), BROKEN);
+    assert_eq!(doctored(|run| run.archive.as_mut().unwrap().was_awaited = true), LATE);
 }
 
 #[test]
@@ -102,8 +103,8 @@ fn an_outage_excuses_a_lag_for_a_tenth_of_its_backlog() {
         })
     };
     assert_eq!(doctored(|run| stall(run, 121)), []);
-    assert_eq!(doctored(|run| stall(run, 124)), BROKEN);
+    assert_eq!(doctored(|run| stall(run, 124)), LATE);
     assert_eq!(after_outage(137), []);
-    assert_eq!(after_outage(140), BROKEN);
+    assert_eq!(after_outage(140), LATE);
     assert_eq!(doctored(|run| run.archive.as_mut().unwrap().outages.push(at(5)..at(125))), BROKEN);
 }

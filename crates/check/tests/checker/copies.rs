@@ -21,5 +21,8 @@ fn accepts_copies_that_keep_up() {
 fn finds_a_copy_that_goes_back_runs_ahead_or_never_begins() {
     assert_eq!(doctored(|run| run.frames[45].sources[0].copied_to = Some(Some(at(40)))), [Backward]);
     assert_eq!(doctored(|run| run.frames[LAST].sources[0].copied_to = Some(Some(at(151)))), [Kind::Copy]);
-    assert_eq!(doctored(|run| run.frames.iter_mut().for_each(|it| it.sources[0].copied_to = Some(None))), [Kind::Copy]);
+    assert_eq!(
+        doctored(|run| run.frames.iter_mut().for_each(|it| it.sources[0].copied_to = Some(None))),
+        [Kind::CopyLate]
+    );
 }

@@ -13,7 +13,7 @@ use super::{HONEST, LAST, found, found_in_events, shift};
 
 const YEAR: Ms = 365 * 86_400_000;
 
-fn outage(node: &str, fault: Fault, from: Ms, to: Ms) -> Outage {
+pub fn outage(node: &str, fault: Fault, from: Ms, to: Ms) -> Outage {
     Outage { node: node.into(), fault, from: at(from), to: at(to) }
 }
 
@@ -177,7 +177,7 @@ fn rejects_a_double_count_a_wrong_value_or_a_stuck_depot_after_a_restore() {
         let source = Source { stale: true, ..run.frames[110].sources[0].clone() };
         run.frames[111..].iter_mut().for_each(|frame| frame.sources[0] = source.clone());
     });
-    assert!(stuck.contains(&Progress) && stuck.contains(&Count));
+    assert!(stuck.contains(&Progress) && stuck.contains(&CountLate));
 }
 
 /// The copy has all that the disk had, so no `reset_at` shows.

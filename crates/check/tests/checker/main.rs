@@ -1,6 +1,7 @@
 //! The checker must accept an honest run, and reject it once any one promise is broken in it.
 
 mod archive;
+mod clocks;
 mod copies;
 mod excursions;
 mod harsh;
@@ -80,6 +81,17 @@ fn rejects_a_double_count_in_one_settled_window() {
 #[test]
 fn rejects_readings_that_never_come_to_count() {
     assert_eq!(found(|run| run.sent[0].batches[149].logged_at = Some(at(200))).first(), Some(&Count));
+}
+
+#[test]
+fn a_count_that_is_short_at_the_close_is_only_late_if_its_coverage_says_so() {
+    let mut sent = HONEST.sent.clone();
+    sent[0].batches[149].logged_at = Some(at(200));
+    let mut run = Run::of(sent);
+    let harms = |run: &Run| Vec::from_iter(run.judge().violations.by_harm().into_values());
+    assert_eq!((found(|it| *it = run.clone()), harms(&run)), (vec![CountLate], vec![0, 1, 0]));
+    run.frames[LAST].sources[0].readings += 1;
+    assert_eq!((found(|it| *it = run.clone()), harms(&run)), (vec![Count, CountLate], vec![1, 1, 0]));
 }
 
 #[test]

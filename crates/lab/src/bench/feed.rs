@@ -12,7 +12,7 @@ use tiertrack_check::archive::Holdings;
 use tiertrack_check::corrections::Step;
 use tiertrack_check::fleet::Fleet;
 use tiertrack_check::losses::Damage;
-use tiertrack_check::record::Timeline;
+use tiertrack_check::record::{Timeline, Watched};
 use tiertrack_check::sent::{Batch, Line, Loss, Reading, Sent};
 use tiertrack_check::violation::{Kind, Violations};
 use tiertrack_check::{LOG_TIME_SLACK, Ms};
@@ -130,18 +130,20 @@ pub fn demand_logs(
     feeds: &mut BTreeMap<usize, Feed>,
     fleet: &Fleet,
     archived: impl Fn(usize) -> Option<Holdings>,
-    closed_at: Ms,
+    watched: &Watched,
     found: &mut Violations,
 ) -> Result<()> {
     for (&depot, feed) in feeds.iter_mut().filter(|(depot, feed)| feed.lacks_log(fleet, **depot)) {
         let name = &fleet.depots[depot].name;
         feed.log = archived(depot).and_then(|holdings| as_log(fleet, &holdings));
         ensure!(feed.log.is_some(), "the record cannot be judged, since it lacks the log of {name}");
-        found.add(Kind::Progress, closed_at, || format!("{name} did not give its log, so the archive's stands in"));
+        found.add(Kind::Progress, watched.end, || format!("{name} did not give its log, so the archive's stands in"));
     }
     // A log is read as the load ends. What hubs held of a lost disk may be logged again after that, if its depot is far behind.
+    // But whatever had counted by then must be in the log itself.
     for (&depot, log) in feeds.iter_mut().filter_map(|(depot, feed)| Some((depot, feed.log.as_mut()?))) {
-        let read_to = log.last().map(|line| line.logged_at);
+        let covered_to = watched.depots[depot].source_at(watched.end).and_then(|source| source.covered_to);
+        let read_to = log.last().map(|line| line.logged_at).max(covered_to);
         let later = archived(depot).and_then(|holdings| as_log(fleet, &holdings));
         log.extend(later.into_iter().flatten().filter(|line| Some(line.logged_at) > read_to));
     }
@@ -181,6 +183,7 @@ pub fn infer(workload: &Workload, depot: usize, shown: &Timeline) -> Sent {
 #[cfg(test)]
 mod tests {
     use tiertrack::workload::generate::Shape;
+    use tiertrack_check::record::{Sighting, Source};
 
     use super::*;
 
@@ -191,23 +194,32 @@ mod tests {
         let fleet = Fleet::load(dir.path()).unwrap();
         let mut feeds = BTreeMap::from([0, 1].map(|depot| (depot, Feed::default())));
         let mut found = Violations::default();
-        demand_logs(&mut feeds, &fleet, |_| None, 0, &mut found).unwrap();
+        let mut watched =
+            Watched { end: 10_000, depots: vec![Timeline::default(), Timeline::default()], ..Watched::default() };
+        demand_logs(&mut feeds, &fleet, |_| None, &watched, &mut found).unwrap();
 
         feeds.get_mut(&1).unwrap().disk_lost(5000);
-        let refusal = demand_logs(&mut feeds, &fleet, |_| None, 0, &mut found).unwrap_err().to_string();
+        let refusal = demand_logs(&mut feeds, &fleet, |_| None, &watched, &mut found).unwrap_err().to_string();
         assert!(refusal.ends_with(&format!("lacks the log of {}", fleet.depots[1].name)), "{refusal}");
 
         let name = fleet.sensors[fleet.depots[1].sensors[0]].name().to_owned();
         let sensors = vec![(name.clone(), vec![(1000, 4250), (2000, 500)])];
         let log_times = [(name, [(1000, 9000), (2000, 2010)].into())].into();
         let holdings = Holdings { sensors, log_times };
-        demand_logs(&mut feeds, &fleet, |_| Some(holdings.clone()), 0, &mut found).unwrap();
+        demand_logs(&mut feeds, &fleet, |_| Some(holdings.clone()), &watched, &mut found).unwrap();
         let log = feeds[&1].log.iter().flatten().map(|line| (line.logged_at, line.time, line.value));
         assert_eq!(Vec::from_iter(log), [(2010, 2000, 0.5), (9000, 1000, 4.25)]);
         assert!(found.to_string().contains("did not give its log"), "{found}");
 
         feeds.get_mut(&1).unwrap().log.as_mut().unwrap().pop();
-        demand_logs(&mut feeds, &fleet, |_| Some(holdings.clone()), 0, &mut found).unwrap();
+        demand_logs(&mut feeds, &fleet, |_| Some(holdings.clone()), &watched, &mut found).unwrap();
         assert_eq!(feeds[&1].log.as_ref().unwrap().len(), 2, "what was logged after the log was read is left out");
+
+        let source = Source { covered_to: Some(9000), ..Source::default() };
+        let seen = Sighting { source, first: 9500, last: 9500, from: 9500, until: 9500, received: [9500; 2] };
+        watched.depots[1].sightings.push(seen);
+        feeds.get_mut(&1).unwrap().log.as_mut().unwrap().pop();
+        demand_logs(&mut feeds, &fleet, |_| Some(holdings.clone()), &watched, &mut found).unwrap();
+        assert_eq!(feeds[&1].log.as_ref().unwrap().len(), 1, "the archive hides that the log lacks what had counted");
     }
 }

@@ -34,9 +34,9 @@ const REBASE_BEGINS_WITHIN: Ms = 15_000;
 pub const REBASE_TAKES: Ms = 800;
 
 /// A depot trims whole segments, of readings over a day old, once a minute. So some depots begin the run by uploading
-/// three days' old history, enough to fill a few segments.
+/// old history, enough to fill a few segments. A depot keeps what an open window needs, and one query's window is a week.
 pub const HISTORY_SECONDS: u32 = 10;
-pub const HISTORY_AGE: Ms = 3 * 86_400_000;
+pub const HISTORY_AGE: Ms = 8 * 86_400_000;
 pub const HISTORY_READINGS_PER_SECOND: usize = 24_000;
 const RETENTION: &str = "10s";
 const TRIMMED_BY: Ms = 75_000;

@@ -22,7 +22,7 @@ use tiertrack_check::record::Watched;
 use tiertrack_check::sent::Sent;
 use tiertrack_check::throttling::Ingress;
 use tiertrack_check::timing::{Incident, RecoveryFrom};
-use tiertrack_check::violation::Kind;
+use tiertrack_check::violation::{Harm, Kind};
 use tiertrack_check::{self as check, GRACE, Ms, throttling};
 
 /// Raw volume, for each sensor in each second.
@@ -59,6 +59,7 @@ pub struct Report {
     faults: BTreeMap<Fault, usize>,
     violations: u64,
     violations_by_kind: BTreeMap<Kind, u64>,
+    violations_by_harm: BTreeMap<Harm, u64>,
     missed_targets: Vec<String>,
     pub share_mean: f64,
     pub share_worst_60s: f64,
@@ -175,7 +176,7 @@ pub fn conclude(
     let archive = watched.archive.as_ref().map(open).transpose().context("reading the archive")?;
     // One that cannot be read lacks everything, and verifying it has said why.
     let holdings = |depot: usize| Some(archive.as_ref()?.holdings(&fleet.depots[depot].name).unwrap_or_default());
-    feed::demand_logs(&mut feeds, &fleet, holdings, watched.end, &mut violations)?;
+    feed::demand_logs(&mut feeds, &fleet, holdings, &watched, &mut violations)?;
     let sent = |depot| match feeds.get(&depot) {
         Some(feed) => Sent { archived: holdings(depot), ..feed.replay(&workload, depot) },
         None => feed::infer(&workload, depot, &watched.depots[depot]),
@@ -239,6 +240,7 @@ pub fn conclude(
         faults: fault_counts,
         violations: verdict.violations.total(),
         violations_by_kind: verdict.violations.counts(),
+        violations_by_harm: verdict.violations.by_harm(),
         missed_targets: Vec::new(),
         share_mean: round(last.ingress as f64 / seconds / raw),
         share_worst_60s: round(worst_minute / 60.0 / raw),

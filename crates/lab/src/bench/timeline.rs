@@ -30,6 +30,12 @@ pub fn print(fleet: &Fleet, evidence: &Evidence, name: &str) -> Result<()> {
         let until = second(last.until);
         lines.push((first.from, format!("{word} until {until} under {via:?}, {from:?} to {to:?}, reset {reset:?}")));
     }
+    for alike in timeline.sightings.chunk_by(|a, b| a.source.copied_to == b.source.copied_to) {
+        let (first, last) = (&alike[0], &alike[alike.len() - 1]);
+        if let Some(to) = last.source.copied_to.flatten().filter(|_| first.source.covered_to < last.source.covered_to) {
+            lines.push((first.from, format!("its copy stays at {} until {}", second(to), second(last.until))));
+        }
+    }
     for [before, after] in timeline.reaches.array_windows().filter(|[before, after]| after.at - before.at > STALL) {
         lines.push((after.at, format!("its slowest row moves from {} to {}", second(before.to), second(after.to))));
     }
