@@ -43,6 +43,9 @@ The checker excused a slow log for 30 s after the wrong clock, even with no path
 So no disk but the wiped one ever had its last 6 batches: **the hole is the plan's,** and the product said so in `copied_to`, `unarchived` and `pending`. The gateway sent those readings again, and they were pending.
 But the archive lacked 7 batches, and [the seventh was a loss](../bugs/last-copied-batch-before-a-hole-was-not-archived.md). The checker does not follow a break, so this seed still fails.
 
+It was run again with the archive's fix, on a debug build at a load of about 100. The archive then had all 2,822 readings up to `copied_to`, and the 5 batches after it were pending. Both depots trimmed.
+d0015's own log begins after its hole, so the checker lacks all that came before: that gave 2,751 wrong. Those that were printed name d0015, or are rows, which we did not check one by one. d0034 was also stale for 3 s after a clone's turn.
+
 ## Two more were the lab's
 
 **No depot trimmed.** The uploaded history was three days old, and a depot keeps what an open window needs. One query's window is now a week, and the runs were made on a Sunday. So any harsh run failed from Thursday on. The history is now eight days old.
