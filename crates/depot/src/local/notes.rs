@@ -53,6 +53,7 @@ fn id_of(note: &DepotNote) -> NoteId {
 pub(super) struct Kept {
     #[serde(default)]
     id: NoteId,
+    /// It keeps the id that it was written on, wherever it is filed. So every disk sends the same note, whatever its own list shows meanwhile.
     pub note: DepotNote,
     /// That of its record, if it is known to have one on the log's line.
     logged_at: Option<Time>,
@@ -84,8 +85,8 @@ impl Kept {
     }
 
     /// By its date, unless it repeats one that is there. Returns whether it is new.
-    fn file_in(self, all: &mut ByExcursion) -> bool {
-        let (note, own) = (&self.note, all.entry(self.note.excursion.clone()).or_default());
+    fn file_in(self, all: &mut ByExcursion, under: String) -> bool {
+        let (note, own) = (&self.note, all.entry(under).or_default());
         let is_new = !own.iter().any(|it| it.note.rule_id == note.rule_id && note.is_copy_of(&it.note.acknowledgement));
         if is_new {
             let earlier = own.iter().rposition(|it| it.note.acknowledgement.at <= note.acknowledgement.at);
@@ -95,7 +96,7 @@ impl Kept {
     }
 }
 
-/// Each one's are oldest first.
+/// By the id that each run has now. Each one's are oldest first.
 pub(super) type ByExcursion = BTreeMap<String, Vec<Kept>>;
 
 /// What is saved with the list, so that a restart has little to read and nothing to send again.
@@ -225,8 +226,10 @@ impl Notes {
 
     /// Has notes follow their runs to the ids that those have now. An old id may go to the same run under another version of its rule.
     pub fn follow_runs(&mut self, record: &Record, numbering: &Numbering) {
-        let misplaced = |kept: &Kept| Some((kept.id, record.other_id_for(&kept.note, numbering)?));
-        let ids = BTreeMap::from_iter(self.book.all.values().flatten().filter_map(misplaced));
+        let filed = self.book.all.iter().flat_map(|(under, own)| own.iter().map(move |kept| (under, kept)));
+        let ids = BTreeMap::from_iter(
+            filed.filter_map(|(under, kept)| Some((kept.id, record.other_id_for(&kept.note, under, numbering)?))),
+        );
         if ids.is_empty() {
             return;
         }
@@ -235,10 +238,10 @@ impl Notes {
             moved.extend(own.extract_if(.., |kept| ids.contains_key(&kept.id)));
             !own.is_empty()
         });
-        for mut kept in moved {
-            kept.note.excursion = ids[&kept.id].into();
+        for kept in moved {
+            let under = ids[&kept.id].into();
             self.attempts.remove(&kept.id);
-            kept.file_in(all);
+            kept.file_in(all, under);
         }
         self.is_unsaved = true;
     }

@@ -168,3 +168,29 @@ fn many_notes_reach_the_roots_soon_and_each_excursions_first_goes_first() {
         assert!(seconds[0] <= most[0] && seconds[1] <= most[1], "{seconds:?} s under {limit_ppm} ppm");
     }
 }
+
+/// A backlog comes newest first, so its run has the id of a reading in its middle. That run gets a note, and a late reading then splits it.
+/// An old image is sent that backlog in one batch, and so has the whole run under the id that the roots have given to its first part.
+#[test]
+fn a_note_stays_on_its_own_part_of_a_split_run_though_an_old_image_files_it_under_the_other() {
+    let mut world = staffed();
+    (world.sites[1].staff.is_busy, world.control.shift.is_away) = (false, true);
+    play(&mut world, &[(BACKUP, 200_000)]);
+    let start = now(&world) - 150_000;
+    let send = |world: &mut World, readings: &[(Millis, _)]| {
+        let reading = |&(second, value): &(Millis, _)| Reading { sensor: 0, time: start + 1000 * second, value };
+        world.send(1, &Vec::from_iter(readings.iter().map(reading))).unwrap();
+        world.run_for(10_000).unwrap();
+    };
+    let backlog = [(0, WARM), (10, WARM), (50, WARM), (60, WARM), (70, WARM), (80, COLD)];
+    backlog.rchunks(3).for_each(|batch| send(&mut world, batch));
+    let id = write(&mut world, WORDS);
+    send(&mut world, &[(20, COLD)]);
+    play(&mut world, &[(CUT, 0), (RESTORE, 0), (START, 5000)]);
+    send(&mut world, &backlog);
+    let other = at_depot(&world).remove(0).id;
+    play(&mut world, &[(MEND, 90_000)]);
+    let at_its_depot = shown(&world, &id);
+    assert_eq!(at_root(world), [(id, WORDS.into()), (other, String::new())]);
+    assert_eq!(at_its_depot, [WORDS]);
+}

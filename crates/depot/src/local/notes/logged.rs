@@ -124,7 +124,10 @@ impl Notes {
         }
         let mut found = Vec::from_iter(found.into_values());
         found.sort_by_key(|it| it.note.acknowledgement.at);
-        found.into_iter().for_each(|kept| self.is_unsaved |= kept.file_in(all));
+        for kept in found {
+            let under = kept.note.excursion.clone();
+            self.is_unsaved |= kept.file_in(all, under);
+        }
     }
 
     /// Logs those that the roots lack, and that have no record on the line. Returns whether none is left.

@@ -43,10 +43,10 @@ pub(super) struct Reply {
 }
 
 impl Kept {
-    fn as_sent(&self, logged_to: Time, record: &Record) -> DepotNote {
+    fn as_sent(&self, filed_under: &str, logged_to: Time, record: &Record) -> DepotNote {
         let note = &self.note;
         let age = note.sight.age.saturating_add(self.lead).min(note.acknowledgement.at);
-        let listed = record.all().find(|it| it.id == note.excursion);
+        let listed = record.all().find(|it| it.id == filed_under);
         let is_outdated = listed.is_some_and(|it| it.was_renewed_since(note.listed_to, note.sight));
         let sight = Sight { age, was_explained: note.sight.was_explained || is_outdated, ..note.sight };
         DepotNote { listed_to: note.listed_to.max(logged_to), sight, ..note.clone() }
@@ -86,8 +86,9 @@ impl Notes {
         while depot.note_mail.replies.len() < MOST_ON_THE_WAY {
             // One excursion's go in order, so that the roots list them as they were made.
             let is_due = |kept: &&Kept| self.attempts.get(&kept.id).is_none_or(|it| it.again_at <= mono);
-            let due = all.values().rev().flat_map(|own| {
-                own.iter().enumerate().filter(|it| it.1.is_unsent(roots)).take_while(|it| is_due(&it.1))
+            let due = all.iter().rev().flat_map(|(under, own)| {
+                let unsent = own.iter().enumerate().filter(|it| it.1.is_unsent(roots));
+                unsent.take_while(|it| is_due(&it.1)).map(move |(place, kept)| (place, under, kept))
             });
             let mut due = Vec::from_iter(due);
             if due.is_empty() {
@@ -95,7 +96,7 @@ impl Notes {
             }
             due.sort_by_key(|it| it.0);
             let (id, mut bundle) = (depot.next_relay_id(), Vec::new());
-            for (_, kept) in due {
+            for (_, under, kept) in due {
                 bundle.push(kept.note.clone());
                 if !can_go_together(&bundle) {
                     bundle.pop();
@@ -104,7 +105,7 @@ impl Notes {
                 let (earlier, place) = (self.attempts.get(&kept.id), bundle.len() - 1);
                 let failures = earlier.map_or(0, |it| (it.failures + 1).min(MOST_DOUBLINGS));
                 let logged_to = earlier.map(|it| it.logged_to).or(depot.log.last_time()).unwrap_or(0);
-                bundle[place] = kept.as_sent(logged_to, record);
+                bundle[place] = kept.as_sent(under, logged_to, record);
                 let attempt =
                     Attempt { awaited: Some((id, place)), again_at: mono + RELAY_TIMEOUT, failures, logged_to };
                 self.attempts.insert(kept.id, attempt);

@@ -88,17 +88,17 @@ impl Record {
         self.0.iter().find(|(_, it)| it.id == id && !it.may_repeat).map(|(key, _)| key.1)
     }
 
-    /// The id that a note's run has under the note's version of its rule, unless the note has that id.
-    pub fn other_id_for(&self, note: &DepotNote, numbering: &Numbering) -> Option<&str> {
+    /// The id that a note's run has under the note's version of its rule, unless the note is filed under that.
+    pub fn other_id_for(&self, note: &DepotNote, filed_under: &str, numbering: &Numbering) -> Option<&str> {
         let (rule, numbers) = (note.rule_id?, numbering.all_of_name(&note.sensor));
         let of_rule = numbers.iter().flat_map(|&no| self.0.range((no, rule, Time::MIN)..=(no, rule, Time::MAX)));
         let fit = |it: &LocalExcursion| {
             let has = |to: Time| it.extent.overlaps(note.from, to.max(note.from + 1));
-            (it.id == note.excursion, has(note.from), has(note.to))
+            (it.id == note.excursion, it.id == filed_under, has(note.from), has(note.to))
         };
         let shown = of_rule.map(|it| it.1).filter(|it| !it.may_repeat && it.rule.name == note.rule);
-        let ((is_named, _, overlaps), best) = shown.map(|it| (fit(it), it)).max_by_key(|it| it.0)?;
-        (overlaps && !is_named).then_some(&best.id)
+        let ((is_named, is_filed, _, overlaps), best) = shown.map(|it| (fit(it), it)).max_by_key(|it| it.0)?;
+        ((is_named || overlaps) && !is_filed).then_some(&best.id)
     }
 
     fn as_the_roots_have_it<L: Log>(

@@ -216,7 +216,7 @@ impl State {
         }
     }
 
-    /// The excursion with a note's id, or else the one that has the same run. If the roots have that in parts, it is the part that has its start.
+    /// The excursion with a note's id, or else the one that has the same run. If the roots have that in parts, it is the part that has this note already, or else its start.
     /// Also whether it has that id, under the note's version of the rule.
     fn subject_of(&self, depot: DepotId, note: &DepotNote) -> Option<(ExcursionId, bool)> {
         let (record, places) = (&self.excursions, self.catalog.places_of([&*note.sensor]));
@@ -224,7 +224,8 @@ impl State {
         let rules = || record.rules.iter().filter(|it| it.1.name == note.rule);
         let ids = places.iter().flat_map(|&(at, no)| rules().flat_map(move |(&rule, _)| record.of_track(at, no, rule)));
         let fits = ids.filter_map(|id| {
-            let extent = record.get(id)?.extent(id);
+            let it = record.get(id)?;
+            let extent = it.extent(id);
             if id.depot != depot && had_it_until < Some(&extent.start.max(note.acknowledgement.at - CLOCK_TOLERANCE)) {
                 return None;
             }
@@ -234,6 +235,7 @@ impl State {
                 is_named && has_its_rule,
                 has_its_rule,
                 is_named,
+                !self.is_as_release_0_5() && it.notes().any(|listed| *listed == note.acknowledgement),
                 id.depot == depot,
                 extent.overlaps(note.from, note.from + 1),
                 !extent.is_cut,

@@ -79,6 +79,19 @@ fn depot_note(start: Time, written: Time) -> DepotNote {
     }
 }
 
+/// Its depot had the run under an id of its own, and the roots have since listed an earlier part of what its author saw.
+#[test]
+fn a_note_that_comes_again_stays_on_the_part_of_its_run_that_has_it() {
+    let (mut state, note) = (founded(), depot_note(10, 70));
+    for (second, start, end) in [(80, 40, 60), (90, 10, 20)] {
+        report(&mut state, 0, second, &[event(second, Stage::Found { start: at(start), end: RunEnd::At(at(end)) })]);
+        assert_eq!(state.take_depot_note(0, &note), Outcome::Taken);
+    }
+    let record = state.excursions();
+    let notes = record.newest_first(None, false).map(|(id, it)| (id.start, it.notes().count()));
+    assert_eq!(Vec::from_iter(notes), [(at(40), 1), (at(10), 0)]);
+}
+
 #[derive(Clone, Debug, Default)]
 struct Story {
     warm: Range<Time>,
