@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use tiertrack_query::{Millis, Reading, Record, SensorNo, Time};
+use tiertrack_query::{Extent, Millis, Reading, Record, SensorNo, Time};
 
 use super::action::Action;
 use super::clock::EPOCH;
@@ -14,6 +14,7 @@ use super::net::Host;
 use super::pick;
 use super::plan::Plan;
 use super::roster::Node;
+use super::truth::Logged;
 use super::world::World;
 
 /// The founding is dated within this of [`EPOCH`], unless the roots' clocks are wrong.
@@ -98,18 +99,73 @@ impl World {
             let first_of_stay = |no: SensorNo| self.oracle.roster.depots[id.depot as usize].first_of_stay(no.into());
             let own = truth.facts.iter().map(|it| it.logged);
             let own = own.filter(|it| first_of_stay(it.reading.sensor) == first_of_stay(id.sensor));
-            let mut old = Vec::from_iter(own.filter(|it| it.reading.time < EPOCH - FOUNDED_WITHIN));
-            old.sort_by_key(|it| it.reading.time);
+            let mut own = Vec::from_iter(own.map(|it| Posted::of(it, marked.contains(&it.logged_at))));
+            own.sort_by_key(|it| it.time);
+            let old = &own[..own.partition_point(|it| it.time < EPOCH - FOUNDED_WITHIN)];
             let is_right = match it.is_imported {
                 // Every device reads from the moment that it is in the fleet.
-                true => extent.ends_by(EPOCH + FOUNDED_WITHIN) && old.iter().any(|it| marked.contains(&it.logged_at)),
+                true => extent.ends_by(EPOCH + FOUNDED_WITHIN) && history_had_the_last_word(&own, extent),
                 // In any other order than newest first, it may have been a part of a run that live readings changed.
-                false => {
-                    !(old.iter().all(|it| marked.contains(&it.logged_at)) && old.is_sorted_by_key(|it| -it.logged_at))
-                }
+                false => !(old.iter().all(|it| it.is_history) && old.is_sorted_by_key(|it| -it.logged_at)),
             };
             ensure!(is_right, "an excursion is wrongly taken for history, or for none: {id:?}, {extent:?}");
         }
         Ok(())
+    }
+}
+
+/// A reading that counts.
+struct Posted {
+    time: Time,
+    value: i64,
+    logged_at: Time,
+    is_history: bool,
+}
+
+impl Posted {
+    fn of(Logged { reading, logged_at, .. }: Logged, is_history: bool) -> Posted {
+        Posted { time: reading.time, value: reading.value, logged_at, is_history }
+    }
+}
+
+/// An excursion is not as it stands until its first reading, its extremes and its end have come. So history must have brought the last of
+/// those, or a later reading in it or just before it. `stay` is in order of time.
+fn history_had_the_last_word(stay: &[Posted], extent: Extent) -> bool {
+    let first = stay.partition_point(|it| it.time < extent.start);
+    let last = stay.partition_point(|it| Some(it.time) <= extent.end);
+    let run = || stay[first..last].iter().filter(|it| Some(it.time) < extent.end);
+    let came_at = |value| run().filter(|it| Some(it.value) == value).map(|it| it.logged_at).min();
+    let extremes = [run().map(|it| it.value).min(), run().map(|it| it.value).max()].map(came_at);
+    let edges = stay[first..last].iter().filter(|it| it.time == extent.start || Some(it.time) == extent.end);
+    let shaped_at = edges.map(|it| it.logged_at).chain(extremes.into_iter().flatten()).max();
+    stay[first.saturating_sub(1)..last].iter().any(|it| it.is_history && Some(it.logged_at) >= shaped_at)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of the run from 2 to 6. One reading is live, and is logged after the rest.
+    fn may_be_imported(live: Time) -> bool {
+        let stay = [0, 0, 8, 9, 7, 8, 0, 0].into_iter().zip(0..).map(|(value, time)| {
+            let is_history = time != live;
+            Posted { time, value, logged_at: if is_history { 100 } else { 200 }, is_history }
+        });
+        let extent = Extent {
+            start: 2,
+            end: Some(6),
+            is_cut: false,
+            extremes: Default::default(),
+            explained_until: None,
+            has_only_bounds: false,
+            withdrawn: None,
+            is_imported: true,
+        };
+        history_had_the_last_word(&Vec::from_iter(stay), extent)
+    }
+
+    #[test]
+    fn a_run_is_no_import_if_a_live_reading_gave_it_its_start_an_extreme_or_its_end() {
+        assert_eq!(Vec::from_iter((0..8).filter(|&live| !may_be_imported(live))), [2, 3, 4, 6]);
     }
 }

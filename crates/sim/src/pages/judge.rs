@@ -27,8 +27,9 @@ pub struct Judge {
     arrivals: BTreeMap<(String, String, String), Time>,
     /// The latest that the roots' time has been.
     latest: Time,
-    /// Those that were over, and were owed nothing, when that time had stepped back and a change of maintenance came that is dated before their
-    /// ends. It cannot undo what had already happened, so they may page for it, and need not.
+    /// Those that were over, and were owed nothing, when that time had stepped back and the last change of maintenance came, dated before their ends.
+    owed_nothing: Vec<(ExcursionId, Extent)>,
+    /// Those of them that such a change alone made seem owed a page. It cannot undo what had already happened, so they may page, and need not.
     paid: BTreeMap<String, Extent>,
     /// How many of those did not.
     excused: usize,
@@ -43,7 +44,7 @@ impl Judge {
         let ends_later = |(_, it): &(ExcursionId, &Excursion)| rewrites_the_past && it.end > Some(*time);
         for (id, it) in state.excursions().newest_first(None, false).filter(ends_later) {
             if self.check_is_not_missed((id, it), *time, state, roster).is_ok() {
-                self.paid.insert(text_of(id, state), it.extent(id));
+                self.owed_nothing.push((id, it.extent(id)));
             }
         }
         match change {
@@ -58,8 +59,14 @@ impl Judge {
     }
 
     /// Call after each commit.
-    pub fn note_arrivals(&mut self, now: Time, state: &State) {
+    pub fn note_commit(&mut self, now: Time, state: &State, roster: &Roster) {
         self.latest = self.latest.max(now);
+        let record = state.excursions();
+        for (id, extent) in std::mem::take(&mut self.owed_nothing) {
+            if record.get(id).is_some_and(|it| self.check_is_not_missed((id, it), now, state, roster).is_err()) {
+                self.paid.insert(text_of(id, state), extent);
+            }
+        }
         for (id, it) in state.excursions().newest_first(None, false) {
             for note in it.notes().filter(|note| !is_staffs(note)) {
                 self.arrivals.entry((text_of(id, state), note.by.clone(), note.note.clone())).or_insert(now);

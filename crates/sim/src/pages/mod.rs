@@ -63,7 +63,7 @@ impl World {
         let at = self.now;
         let Some(on_call) = self.on_call.as_mut() else { return Ok(()) };
         let Some((leader, time)) = self.control.leader.zip(self.control.time_in_use(at)) else { return Ok(()) };
-        on_call.judge.note_arrivals(time, &self.control.state);
+        on_call.judge.note_commit(time, &self.control.state, &self.oracle.roster);
         if at < on_call.look_at {
             return Ok(());
         }
