@@ -71,6 +71,6 @@ The judges of alarms, pages and notes were read against the manual by a model th
 | | A note whose run was not listed could be nowhere, and the roots could list one that nobody wrote | The audit log must have the first, and the second fails |
 | | Only a disk's own notes were demanded | So is each that its log has |
 | Pages | After the roots' time stepped back, a maintenance that was then ended or added rewrote what had already happened (3000535, 3005381). Nor did it see a window ended twice | **This is looser:** an excursion that was over and owed nothing need not page for a change after such a step that is dated before its end. `pages_excused_by_a_step_back` counts those |
-| The outside check's, of `silent` | It knew nothing of `behind`. Under seed 8104 a logger's first reading was 11 days old, and its sensor was rightly silent | It allows `behind` only if the newest reading came over 5 minutes late. To demand it too passes that run, but needs the stored record to be made again, which is older than `behind` |
+| The outside check's, of `silent` | It knew nothing of `behind`. Under seed 8104 a logger's first reading was 11 days old, and its sensor was rightly silent | It allows `behind` only if the newest reading came over 5 minutes late. To demand it too passes that run, but needs the stored record to be made again, which is older than `behind`. [That has been done](runs/outside-check-of-0.6.md) |
 
 In those two plans the product was right. One excursion had lain within a maintenance by every clock. The other had paged, and was over before its maintenance was asked for.

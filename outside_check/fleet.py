@@ -13,9 +13,16 @@ class Depot:
     hub: str
     region: str
     stale_after: int = 10_000
+    # Its gateway wrongly calls some live batches history.
+    misuses_history: bool = False
 
 
-DEPOTS = {"d1": Depot("h1", "a"), "d2": Depot("h2", "b"), "d3": Depot("h1", "b", 30_000), "d4": Depot("h3", "a")}
+DEPOTS = {
+    "d1": Depot("h1", "a"),
+    "d2": Depot("h2", "b", misuses_history=True),
+    "d3": Depot("h1", "b", 30_000),
+    "d4": Depot("h3", "a"),
+}
 HUBS = ("h1", "h2", "h3")
 ROOTS = ("r1", "r2", "r3")
 
@@ -33,6 +40,8 @@ class Sensor:
     is_forgotten: bool = False
     # It falls silent now and then.
     naps: bool = False
+    # Its gateway is this far behind for the first minute.
+    lag: int = 0
     kind: str = "temperature"
     unit: str = ""
 
@@ -56,7 +65,10 @@ SENSORS = {
     "s12": Sensor("d3", RIVAL, "5", 400, late=0, unit="freezer", kind="defrost"),
     "s13": Sensor("d4", "zed", "5", 400, late=0, unit="freezer"),
     "s14": Sensor("d4", "zed", "5", 400, late=0, unit="freezer", kind="defrost"),
+    "s15": Sensor("d4", "zed", "5", 2000, late=0, lag=310_000, unit="cooler"),
 }
+# Files of old readings are imported for these.
+IMPORTED = ("s01", "s07", "s10", "s13")
 
 LIMIT, FOR, GRACE = 8, 5000, 3000
 RULE: Json = {

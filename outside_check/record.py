@@ -3,6 +3,7 @@
 import csv
 import json
 import lzma
+import math
 import threading
 import time
 from dataclasses import dataclass, field
@@ -12,6 +13,8 @@ from typing import Any, NamedTuple, Self
 
 Json = dict[str, Any]
 DAY = 86_400_000
+# In the 503 of roots that await their operator.
+EPOCH_REFUSAL = "an epoch has begun"
 
 
 def now() -> int:
@@ -71,6 +74,8 @@ class Fault:
     node: str
     began: int
     ended: int
+    # Of an epoch: the roots began again with all that they had had by then.
+    back_to: int = 0
 
 
 @dataclass
@@ -122,5 +127,16 @@ class Record:
         """The calls for these purposes that succeeded, in the order of their replies."""
         return [call for call in self.calls if call.purpose in purposes and call.succeeded]
 
-    def restores_before(self, moment: int) -> int:
-        return len({fault.ended for fault in self.faults if fault.kind == "restore" and fault.ended <= moment})
+    def epochs(self) -> list[Fault]:
+        """Each is a fault of every root, and is given once."""
+        return list({fault.ended: fault for fault in self.faults if fault.kind == "epoch"}.values())
+
+    def is_undone(self, seen: Call | Delivery, by: float = math.inf) -> bool:
+        """Whether an epoch may have taken the roots back to before this."""
+        began = seen.sent if isinstance(seen, Call) else seen.received
+        return any(it.back_to <= seen.received and began < it.ended <= by for it in self.epochs())
+
+    def last_that_stands(self, calls: list[Call], later: Call) -> Call | None:
+        """The last of these that came before `later`, and that no epoch had undone by then."""
+        earlier = (call for call in reversed(calls) if call.received <= later.sent and call is not later)
+        return next((call for call in earlier if not self.is_undone(call, later.received)), None)

@@ -6,10 +6,11 @@ from collections.abc import Sequence
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
 
-from ..fleet import CUSTOMER, DEPOTS, QUERIES, RULE, SENSORS
+from ..fleet import CUSTOMER, DEPOTS, IMPORTED, QUERIES, RULE, SENSORS
 from ..record import DAY, Recorder, now
 from .faults import KINDS_BY_TIER, Saboteur
 from .gateways import Gateways
+from .importer import Importer
 from .network import Network, until
 from .people import Screen, pry, take_notes
 from .receiver import receiving
@@ -34,13 +35,13 @@ def _load_and_break(network: Network, seed: int, seconds: float, faults: Sequenc
     network.insist("waiting", "GET queries", nodes=["r1"])
     revoked = network.must_run("token", "create", "leaver", "--role", "view")
     # Everything after this is for a restore to find again.
-    network.must_run("backup", str(network.folder / "backup"))
+    network.must_run(*network.backup_command())
     network.must_run("token", "revoke", "leaver")
     customers = network.must_run("token", "create", "customer", "--role", "view", "--only", f"customer={CUSTOMER}")
 
     gateways = Gateways(network, screen, seed)
     enough, over = threading.Event(), threading.Event()
-    with ThreadPoolExecutor(16) as pool:
+    with ThreadPoolExecutor(32) as pool:
         try:
             clients = [
                 pool.submit(screen.run, over),
@@ -52,11 +53,14 @@ def _load_and_break(network: Network, seed: int, seconds: float, faults: Sequenc
             until(lambda: all(screen.source(depot)["covered_to"] for depot in DEPOTS))
             screen.wait_for_a_hub_to_hear()
             saboteurs = [pool.submit(Saboteur(gateways, tier, seed, enough).run, faults) for tier in KINDS_BY_TIER]
-            wait(clients + saboteurs, seconds, FIRST_EXCEPTION)
+            importers = [pool.submit(Importer(gateways, sensor, seed).run) for sensor in IMPORTED]
+            wait(clients + saboteurs + importers, seconds, FIRST_EXCEPTION)
             enough.set()
             for saboteur in saboteurs:
                 saboteur.result()
             gateways.stop_reading.set()
+            for importer in importers:
+                importer.result()
             _wait_for_rest(gateways, screen)
         finally:
             for event in (enough, gateways.stop_reading, over):
@@ -78,6 +82,8 @@ def _take_stock(network: Network, began: int) -> None:
     """Asks for all that the roots, the depots and the archive now hold."""
     added = {answer["query"] for answer in network.insist("answers", "GET answers").reply["answers"]}
     network.insist("excursions", "GET excursions")
+    network.insist("audit", "GET audit")
+    network.wait_for_the_vault("whole")
     for depot in DEPOTS:
         network.insist("log", "GET readings", nodes=[depot])
         network.insist("own excursions", "GET excursions", nodes=[depot])

@@ -25,12 +25,16 @@ from .network import until
 KINDS_BY_TIER = {
     "depots": ("kill", "pause", "cut", "wipe", "image", "clone"),
     "hubs": ("kill", "pause", "cut", "wipe", "image"),
-    "roots": ("kill", "pause", "wipe", "image", "restore"),
+    "roots": ("kill", "pause", "wipe", "image", "restore", "epoch"),
+    "store": ("vault",),
     "operator": ("move", "relabel", "query", "backup"),
 }
 KINDS = sorted({kind for kinds in KINDS_BY_TIER.values() for kind in kinds})
 # The busiest depot suffers most. One is spared, so that others' faults are all that could make it stale.
-VICTIMS = {"depots": ("d1", "d1", "d2", "d3"), "hubs": HUBS, "roots": ROOTS, "operator": ROOTS}
+VICTIMS = {"depots": ("d1", "d1", "d2", "d3"), "hubs": HUBS, "roots": ROOTS, "store": ("vault",), "operator": ROOTS}
+
+# Seconds between faults.
+RESTS = {"depots": (0.3, 2, 6), "hubs": (0.3, 2, 6), "roots": (3, 8, 15), "store": (20, 45), "operator": (3, 8, 15)}
 
 
 class Saboteur:
@@ -53,13 +57,15 @@ class Saboteur:
             "image": self._put_back_image,
             "clone": self._clone,
             "restore": self._restore,
+            "epoch": self._begin_epoch,
+            "vault": self._hide_vault,
             "move": self._move,
             "relabel": self._relabel,
             "query": self._add_query,
             "backup": self._back_up,
         }
         deck = [kind for kind in KINDS_BY_TIER[self._tier] if kind in kinds]
-        rests = (3, 8, 15) if self._tier in ("roots", "operator") else (0.3, 2, 6)
+        rests = RESTS[self._tier]
         while deck:
             self._dice.shuffle(deck)
             for kind in deck:
@@ -68,17 +74,17 @@ class Saboteur:
                 acts[kind](self._dice.choice(VICTIMS[self._tier]))
 
     @contextmanager
-    def _fault(self, kind: str, *nodes: str) -> Iterator[None]:
+    def _fault(self, kind: str, *nodes: str, back_to: int = 0) -> Iterator[None]:
         began = now()
         yield
         ended = now()
         for node in nodes:
-            self._network.recorder.add(Fault(kind, node, began, ended))
+            self._network.recorder.add(Fault(kind, node, began, ended, back_to))
 
     @contextmanager
-    def _dead(self, kind: str, *nodes: str) -> Iterator[None]:
+    def _dead(self, kind: str, *nodes: str, back_to: int = 0) -> Iterator[None]:
         self._network.kill(*nodes)
-        with self._fault(kind, *nodes):
+        with self._fault(kind, *nodes, back_to=back_to):
             yield
         self._network.start(*nodes)
         for root in set(nodes) & set(ROOTS):
@@ -161,14 +167,56 @@ class Saboteur:
 
     def _back_up(self, _root: str) -> None:
         """One that fails, as while the roots are down, leaves no file."""
-        self._network.run("backup", str(self._network.folder / f"{now()}.backup"))
+        self._network.run(*self._network.backup_command())
+
+    def _any_backup(self) -> Path:
+        return self._dice.choice(sorted(self._network.folder.glob("*.backup")))
+
+    def _put_back(self, backup: Path, root: str) -> None:
+        for each in ROOTS:
+            self._empty_disk(each)
+        node = self._network.nodes[root]
+        self._network.must_run("restore", str(backup), "--name", root, "--data", node["data"], "--tls", node["tls"])
 
     def _restore(self, root: str) -> None:
-        backup, node = str(self._dice.choice(sorted(self._network.folder.glob("*backup")))), self._network.nodes[root]
-        with self._dead("restore", *ROOTS):
-            for each in ROOTS:
-                self._empty_disk(each)
-            self._network.must_run("restore", backup, "--name", root, "--data", node["data"], "--tls", node["tls"])
+        """Every root is lost while the vault is whole."""
+        with self._network.vault_lock:
+            self._network.wait_for_the_vault("whole")
+            with self._dead("restore", *ROOTS):
+                self._put_back(self._any_backup(), root)
+
+    def _begin_epoch(self, _root: str) -> None:
+        """Every root is lost while the vault is behind, or the vault is lost with them."""
+        network, backup, is_behind = self._network, self._any_backup(), self._dice.random() < 0.5
+        with network.vault_lock:
+            back_to = int(backup.stem)
+            if is_behind:
+                back_to = now()
+                network.wait_for_the_vault("whole")
+                hidden = self._take_vault_away()
+                network.wait_for_the_vault("behind")
+                self._screen.wait_for_a_hub_to_hear()
+            with self._dead("epoch", *ROOTS, back_to=back_to):
+                if is_behind:
+                    hidden.rename(network.vault)
+                else:
+                    self._take_vault_away()
+                    network.vault.mkdir()
+                # A hub that had more of the history than the restored root would hold up every change.
+                self._put_back(backup, max(ROOTS, key=self._length_of_history))
+
+    def _length_of_history(self, root: str) -> int:
+        return Path(self._network.nodes[root]["tls"], "history").stat().st_size
+
+    def _take_vault_away(self) -> Path:
+        return self._network.vault.rename(self._network.folder / f"vault+{now()}")
+
+    def _hide_vault(self, name: str) -> None:
+        with self._network.vault_lock:
+            hidden = self._take_vault_away()
+            with self._fault("vault", name):
+                time.sleep(self._dice.choice((3, 25)))
+            hidden.rename(self._network.vault)
 
     def _move(self, root: str) -> None:
         if self._unchanged:

@@ -28,6 +28,10 @@ class Gateways:
         self.depot_of[sensor] = depot
         self.at[depot].outbox.put(self.loggers[sensor].memory.copy())
 
+    def post(self, node: str, batch: list[Reading], *, is_history: bool) -> Call:
+        request = "POST readings?history=true" if is_history else "POST readings"
+        return self.network.call("readings", node, request, [reading._asdict() for reading in batch])
+
     def are_idle(self) -> bool:
         return all(gateway.is_idle and gateway.outbox.empty() for gateway in self.at.values())
 
@@ -84,8 +88,8 @@ class Gateway:
 
     def _send(self, batch: list[Reading]) -> None:
         self._dice.shuffle(batch)
-        body = [reading._asdict() for reading in batch + self._repeats()]
-        call = self._site.network.call("readings", self._dice.choice(self.nodes), "POST readings", body)
+        is_history = DEPOTS[self._depot].misuses_history and self._dice.random() < 0.8
+        call = self._site.post(self._dice.choice(self.nodes), batch + self._repeats(), is_history=is_history)
         if not call.succeeded:
             self.outbox.put(batch)
             return

@@ -3,6 +3,7 @@
 import http.client
 import json
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
@@ -44,6 +45,9 @@ class Network:
         found = json.loads(plan.read_bytes())
         self.token: str = found["token"]
         self.archive: str = found["archive"]
+        self.vault = Path(found["vault"].removeprefix("file://"))
+        # Held by a fault that hides the vault, or needs it.
+        self.vault_lock = threading.Lock()
         self.nodes: dict[str, Json] = {node["name"]: node for node in found["nodes"]}
         self.links = {name: self._put_behind_link(name) for name in (*fleet.DEPOTS, *fleet.HUBS)}
 
@@ -73,7 +77,7 @@ class Network:
 
     def kill(self, *names: str) -> None:
         victims = {name: self.processes.pop(name) for name in names}
-        died = [name for name, process in victims.items() if process.poll() is not None]
+        died = {name: process.returncode for name, process in victims.items() if process.poll() is not None}
         for process in victims.values():
             process.kill()
         for process in victims.values():
@@ -96,6 +100,10 @@ class Network:
             raise RuntimeError(f"{words} failed: {command.stderr}")
         return command.stdout.strip()
 
+    def backup_command(self) -> list[str]:
+        """A backup is named for when it was asked for."""
+        return ["backup", str(self.folder / f"{now()}.backup")]
+
     def call(self, purpose: str, node: str, request: str, body: object = None, token: str = "") -> Call:
         """Makes one request, such as `GET answers`."""
         method, path = request.split()
@@ -113,6 +121,10 @@ class Network:
         call = Call(purpose, node, method, path, body, sent, now(), status, reply)
         self.recorder.add(call)
         return call
+
+    def wait_for_the_vault(self, standing: str) -> None:
+        """It has a minute to become whole."""
+        until(lambda: self.insist("status", "GET status").reply["vault"] == standing, 60)
 
     def insist(self, purpose: str, request: str, body: object = None, nodes: Sequence[str] = fleet.ROOTS) -> Call:
         """Asks each node in turn until one is sure. Any refusal but 503 ends the run."""

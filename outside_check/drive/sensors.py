@@ -17,7 +17,8 @@ class Logger:
     def __init__(self, name: str, seed: int, began: int) -> None:
         self._name, self._sensor = name, SENSORS[name]
         self._dice = random.Random(f"{seed} {name}")
-        self._next = began // 100 * 100
+        self._next = began // 100 * 100 - self._sensor.lag
+        self._catches_up_at = began + 60_000
         # A probe and its defrost sensor keep in step.
         self._origin = self._next - (0 if self._sensor.unit else self._dice.randrange(3 * CYCLE))
         history = self._dice.sample(range(2, 8500), 40 if self._sensor.late else 0)
@@ -29,6 +30,8 @@ class Logger:
 
     def read(self, moment: int, *, is_last: bool) -> list[Reading]:
         fresh: list[Reading] = []
+        if moment < self._catches_up_at and not is_last:
+            moment -= self._sensor.lag
         while self._next < moment:
             cycle, phase = divmod(self._next - self._origin, CYCLE)
             if not (self._sensor.naps and cycle % 2):

@@ -7,12 +7,23 @@ the other judges then take it as the truth.
 from collections.abc import Callable, Sequence
 
 from ..record import Record
-from . import archive, excursions, readings, rows, shift, sources, tokens
+from . import archive, excursions, imports, notes, readings, restores, rows, shift, sources, tokens
 from .facts import Facts
 from .verdict import Verdict
 
 Judge = Callable[[Facts, Verdict], None]
-JUDGES = (readings.judge, sources.judge, rows.judge, excursions.judge, shift.judge, archive.judge, tokens.judge)
+JUDGES = (
+    readings.judge,
+    sources.judge,
+    rows.judge,
+    excursions.judge,
+    imports.judge,
+    shift.judge,
+    notes.judge,
+    archive.judge,
+    restores.judge,
+    tokens.judge,
+)
 
 
 def judge(record: Record, judges: Sequence[Judge] = JUDGES) -> Verdict:

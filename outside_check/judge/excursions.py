@@ -1,6 +1,5 @@
 """Promise 7: the lists of excursions, against the true runs."""
 
-import itertools
 import math
 from collections import Counter
 
@@ -14,19 +13,15 @@ def judge(facts: Facts, verdict: Verdict) -> None:
     record = facts.record
     listings = record.answered("excursions")
     for listing in listings:
-        snapshot = next(call for call in reversed(facts.snapshots) if call.received <= listing.sent)
-        is_restored = record.restores_before(snapshot.sent) != record.restores_before(listing.received)
-        if not is_restored:
+        if snapshot := record.last_that_stands(facts.snapshots, listing):
             for run in facts.runs(coverage_of(snapshot.reply)):
                 _judge_listed(run, listing.reply["excursions"], listing.sent, verdict)
+        if earlier := record.last_that_stands(listings, listing):
+            gone = _ids(earlier.reply["excursions"]) - _ids(listing.reply["excursions"])
+            verdict.check(Promise.IDS, not gone, listing.sent, gone)
 
     last = _ids(facts.excursions)
     verdict.check(Promise.IDS, len(last) == len(facts.excursions), "an id is listed twice")
-    for earlier, later in itertools.pairwise(listings):
-        # Restored roots list them again as their depots report.
-        is_restored = record.restores_before(earlier.sent) != record.restores_before(later.received)
-        gone = _ids(earlier.reply["excursions"]) - (last if is_restored else _ids(later.reply["excursions"]))
-        verdict.check(Promise.IDS, not gone, later.sent, gone)
     for call in record.answered("own excursions"):
         own, roots = _ids(call.reply["excursions"]), _ids([e for e in facts.excursions if e["depot"] == call.node])
         verdict.check(Promise.IDS, own == roots, call.node, "only there", own - roots, "only at the roots", roots - own)

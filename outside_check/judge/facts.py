@@ -7,7 +7,7 @@ from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from ..fleet import DEPOTS, FOR, LIMIT, SENSORS
-from ..record import Call, Fault, Json, Record, csv_rows, millis
+from ..record import Call, Delivery, Fault, Json, Record, csv_rows, millis
 
 Coverage = Mapping[str, int | None]
 
@@ -68,6 +68,14 @@ class Facts:
             change = Change(call.reply["version"], row["depot"], labels, first_try, call.reply.get("moved_at"))
             self.changes[row["name"]] = change
         self.moves = {name: change for name, change in self.changes.items() if change.depot != SENSORS[name].depot}
+        self.audit: list[Json] = record.answered("audit")[-1].reply
+
+        # By the id of their excursion.
+        self.alerts: dict[str, list[tuple[Delivery, Json]]] = {}
+        for delivery in record.deliveries:
+            for alert in delivery.body if delivery.path.endswith("/alerts") else ():
+                if alert["labels"]["alertname"] == "TiertrackExcursion":
+                    self.alerts.setdefault(alert["labels"]["excursion"], []).append((delivery, alert))
 
     @property
     def excursions(self) -> list[Json]:

@@ -53,9 +53,9 @@ def _has_had_path(facts: Facts, call: Call, depot: str) -> bool:
 
 
 def _may_have_awaited_a_hub(facts: Facts, depot: str, since: int, until: int) -> bool:
-    """Restored roots, and a depot with another disk, wait for each hub that has been away since then."""
+    """Roots in an epoch, and a depot with another disk, wait for each hub that has been away since then."""
     faults = facts.record.faults
-    doubts = [fault for fault in faults if fault.kind == "restore" or (fault.kind, fault.node) == ("clone", depot)]
+    doubts = [fault for fault in faults if fault.kind == "epoch" or (fault.kind, fault.node) == ("clone", depot)]
     for doubt in doubts + facts.lost_disks(depot):
         back_at = doubt.ended
         for away in sorted((fault for fault in faults if fault.node in HUBS), key=lambda fault: fault.began):
@@ -82,8 +82,7 @@ def _judge_current(facts: Facts, call: Call, source: Json, verdict: Verdict) -> 
             if newest is None:
                 continue
             last, is_behind = newest.logged_at, name in source.get("behind", [])
-            if is_behind:
-                verdict.check(Promise.SILENT, last - newest.time > BEHIND_AFTER, name, newest, source)
+            verdict.check(Promise.SILENT, is_behind == (last - newest.time > BEHIND_AFTER), name, newest, source)
             if is_behind or time - last > stale_after:
                 verdict.check(Promise.SILENT, source["silent"].get(name) == last, name, last, time, source)
             elif covered_to - last < 3000:
@@ -91,7 +90,7 @@ def _judge_current(facts: Facts, call: Call, source: Json, verdict: Verdict) -> 
 
 
 def _watermarks(snapshot: Json) -> dict[tuple[object, ...], int | None]:
-    marks: dict[tuple[object, ...], int | None] = {("version",): snapshot["version"]}
+    marks: dict[tuple[object, ...], int | None] = {}
     for source in snapshot["sources"]:
         marks |= {(source["depot"], field): source[field] for field in ("covered_to", "copied_to", "archived_to")}
     for answer in snapshot["answers"]:
@@ -103,7 +102,9 @@ def _watermarks(snapshot: Json) -> dict[tuple[object, ...], int | None]:
 
 def _judge_order(facts: Facts, verdict: Verdict) -> None:
     """Each snapshot was asked for after the last had come."""
-    for earlier, later in itertools.pairwise(facts.snapshots):
-        old, new = _watermarks(earlier.reply), _watermarks(later.reply)
-        fallen = {key: (old[key], new[key]) for key in old if key in new and (new[key] or 0) < (old[key] or 0)}
-        verdict.check(Promise.FORWARD, not fallen, later.node, later.sent, fallen)
+    for last, later in itertools.pairwise(facts.snapshots):
+        verdict.check(Promise.FORWARD, last.reply["version"] <= later.reply["version"], later.sent, "the version")
+        if earlier := facts.record.last_that_stands(facts.snapshots, later):
+            old, new = _watermarks(earlier.reply), _watermarks(later.reply)
+            fallen = {key: (old[key], new[key]) for key in old if key in new and (new[key] or 0) < (old[key] or 0)}
+            verdict.check(Promise.FORWARD, not fallen, later.node, later.sent, fallen)

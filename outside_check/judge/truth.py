@@ -69,7 +69,7 @@ class Truth:
         self._db.executemany(f"INSERT INTO log VALUES (:{columns.replace(', ', ', :')})", rows)
 
         self._log_times = {depot: [0, *times] for depot, times in facts.log_times.items()}
-        self._loaded = ""
+        self._loaded = ("", False)
         self._known: dict[tuple[str, str, str], Answer] = {}
 
     def whole(self, query: Query) -> Answer:
@@ -100,17 +100,20 @@ class Truth:
         )
         key = (covered, sql, query.zone)
         if key not in self._known:
-            self._load(covered)
+            self._load(covered, query.group)
             self._known[key] = {row[:2]: row[2:] for row in self._db.execute(sql, {"zone": query.zone})}
         return self._known[key]
 
-    def _load(self, covered: str) -> None:
-        if covered != self._loaded:
-            self._loaded = covered
+    def _load(self, covered: str, group: str) -> None:
+        """A reading has no `previous` or `elapsed` from one that a relabel has left in another group."""
+        if (covered, group == "customer") != self._loaded:
+            self._loaded = (covered, group == "customer")
+            follows = f"iif(lag({group}) OVER stay = {group}, 1, NULL)"
             self._db.executescript(f"""
                 DROP TABLE IF EXISTS readings;
                 CREATE TABLE readings AS
-                SELECT *, lag(value) OVER stay AS previous, (time - lag(time) OVER stay) / 1000.0 AS elapsed,
+                SELECT *, {follows} * lag(value) OVER stay AS previous,
+                       {follows} * (time - lag(time) OVER stay) / 1000.0 AS elapsed,
                        lead(time) OVER stay IS NULL AS is_newest
                 FROM log WHERE {covered} WINDOW stay AS (PARTITION BY sensor, depot ORDER BY time);
                 DROP TABLE IF EXISTS latest;

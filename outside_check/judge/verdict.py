@@ -21,10 +21,10 @@ class Promise(Enum):
 
     COUNT = "A source's `readings` is exact"
     WATERMARKS = "`copied_to` and `archived_to` never pass `covered_to`"
-    FORWARD = "No version or coverage moves backward, even at a restore"
+    FORWARD = "No version or coverage moves backward, but for coverage at an epoch"
     TIME = "`time` is within 5 s of the truth"
     STALE = "A depot that has not confirmed in is shown as stale"
-    SILENT = "`silent` lists each quiet sensor, and no live one"
+    SILENT = "`silent` lists each sensor that is quiet or `behind`, and no other"
     PROGRESS = "A depot that has had a path for 30 s is not stale, unless its hub is throttled"
     RECOVERY = "After the faults, all is covered, copied and archived, with nothing pending and no hole"
 
@@ -35,15 +35,20 @@ class Promise(Enum):
     SINCE = "A query stays, and covers every window from the one that it asked for"
 
     LISTED = "Every excursion is listed once, as soon as it is covered"
-    TRUE_RUNS = "An excursion begins with a warm reading, and readings in order give exactly the true runs"
+    TRUE_RUNS = "An excursion begins with a warm reading, and those that are not withdrawn are exactly the true runs"
+    WITHDRAWN = "One that is withdrawn ends where it starts, and its alert is resolved"
+    IMPORTED = "Only history from before the founding makes one `imported`. It then is, and pages nobody"
     IDS = "An excursion keeps its id, and its depot lists it under the same"
     EXPLAINED = "An excursion is explained only within a defrost and its grace, and then is"
-    PAGED = "Every excursion that is not explained pages, and nothing else does"
+    PAGED = "Every excursion that is not explained or imported pages, and nothing else does"
     SIREN = "A siren is left with what is open and not explained"
-    NOTES = "Every note is kept once, unless the only disk that held it was lost"
+    NOTES = "Every note is listed once, or audited if its run is not listed, unless its only disk was lost"
 
     ASK = "`ask` gives what SQLite does"
     RULES_TEST = "`rules test` gives the true runs"
+
+    VAULT = "The vault is `behind` while it is away, and then whole. With a whole one, a restore begins no epoch"
+    EPOCH = "After any other restore, answers and nothing else are refused until an operator accepts that"
 
     REVOKED = "A revoked token stays revoked, after a restore too"
     SCOPE = "A token with `--only` sees its own, and nothing of others"

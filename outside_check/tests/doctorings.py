@@ -4,11 +4,23 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from outside_check.fleet import DEPOTS, QUERIES, SENSORS
-from outside_check.judge import Judge, archive, excursions, readings, rows, shift, sources, tokens
+from outside_check.judge import (
+    Judge,
+    archive,
+    excursions,
+    imports,
+    notes,
+    readings,
+    restores,
+    rows,
+    shift,
+    sources,
+    tokens,
+)
 from outside_check.judge.facts import Facts
 from outside_check.judge.receipts import receipts
 from outside_check.judge.verdict import Promise
-from outside_check.record import Call, Command, Fault, Json, Record
+from outside_check.record import EPOCH_REFUSAL, Call, Command, Fault, Json, Record
 
 Doctor = Callable[[Record], None]
 DOCTORINGS: list[tuple[Promise, Judge, Doctor]] = []
@@ -58,7 +70,32 @@ def last_list(record: Record) -> list[Json]:
 
 
 def probes_excursion(record: Record, *, explained: bool) -> Json:
-    return next(it for it in last_list(record) if it["sensor"] == PROBE and it["end"] and it["explained"] == explained)
+    live = (it for it in last_list(record) if it["start"] > record.calls[0].sent and not it["withdrawn"])
+    return next(it for it in live if it["sensor"] == PROBE and it["end"] and it["explained"] == explained)
+
+
+def paged_and_withdrawn(record: Record) -> Json:
+    alerts = Facts(record).alerts
+    paged = (it for it in last_list(record) if it["id"] in alerts and not record.is_undone(alerts[it["id"]][-1][0]))
+    return next(it for it in paged if it["withdrawn"])
+
+
+def refusal_in_an_epoch(record: Record) -> Call:
+    refusals = (call for call in record.calls if call.purpose == "answers" and call.status == 503)
+    return next(call for call in refusals if EPOCH_REFUSAL in str(call.reply))
+
+
+def note_on_a_run_that_is_not_listed(record: Record) -> tuple[Json, Json]:
+    """As at a depot that has yet to hear of a move. Gives the run as it was seen, and the audit log's entry."""
+    seen = probes_excursion(record, explained=False) | {"id": "local", "start": 1000, "end": 9000}
+    at, words = record.calls[-1].received + 1, {"note": "unplaced"}
+    record.calls += [
+        Call("browsing", STEADY, "GET", "excursions", None, at, at, 200, {"excursions": [seen]}),
+        Call("note", STEADY, "POST", "excursions/local/acknowledge", words, at, at, 200, words),
+    ]
+    entry = {"what": f"acknowledged local of {PROBE} under warm, which is not listed, for admin: unplaced"}
+    record.answered("audit")[-1].reply.append(entry)
+    return seen, entry
 
 
 def shift_figure(figure: Json, by: float) -> None:
@@ -163,6 +200,19 @@ def one_row_covers_less_than_it_did(record: Record) -> None:
     last_snapshot(record)["answers"][0]["rows"][0]["coverage"][STEADY] = 1
 
 
+@breaks(Promise.FORWARD, sources.judge)
+def an_epoch_takes_the_version_back(record: Record) -> None:
+    after = next(call for call in record.answered("answers") if call.sent > record.epochs()[0].ended)
+    after.reply["version"] = 1
+
+
+@breaks(Promise.FORWARD, sources.judge)
+def an_epoch_covers_less_than_its_backup(record: Record) -> None:
+    epoch = max(record.epochs(), key=lambda it: it.back_to)
+    after = next(call for call in record.answered("answers") if call.sent > epoch.ended)
+    after.reply["sources"][0]["covered_to"] = 1
+
+
 @breaks(Promise.TIME, sources.judge)
 def the_time_is_wrong(record: Record) -> None:
     last_snapshot(record)["time"] -= 6000
@@ -193,6 +243,13 @@ def every_sensor_is_called_silent(record: Record) -> None:
 @breaks(Promise.SILENT, sources.judge)
 def a_prompt_sensor_is_called_behind(record: Record) -> None:
     last_source(record)["behind"] = [PROBE]
+
+
+@breaks(Promise.SILENT, sources.judge)
+def a_sensor_that_is_behind_passes_for_live(record: Record) -> None:
+    for _, source in Facts(record).sources():
+        for name in source.pop("behind", []):
+            del source["silent"][name]
 
 
 @breaks(Promise.PROGRESS, sources.judge)
@@ -279,6 +336,54 @@ def an_id_changes(record: Record) -> None:
 
 
 @breaks(Promise.IDS, excursions.judge)
+def a_restore_with_a_whole_vault_lists_them_again_only_later(record: Record) -> None:
+    restore = next(fault for fault in reversed(record.faults) if fault.kind == "restore")
+    next(call for call in record.answered("excursions") if call.sent > restore.ended).reply["excursions"].clear()
+
+
+@breaks(Promise.TRUE_RUNS, excursions.judge)
+def a_run_that_was_disproved_is_not_withdrawn(record: Record) -> None:
+    paged_and_withdrawn(record)["withdrawn"] = False
+
+
+@breaks(Promise.WITHDRAWN, shift.judge)
+def a_withdrawn_excursion_keeps_its_length(record: Record) -> None:
+    paged_and_withdrawn(record)["end"] += 8000
+
+
+@breaks(Promise.WITHDRAWN, shift.judge)
+def a_withdrawn_excursion_is_left_firing(record: Record) -> None:
+    _, alert = Facts(record).alerts[paged_and_withdrawn(record)["id"]][-1]
+    alert["endsAt"] = "2100-01-01T00:00:00Z"
+
+
+@breaks(Promise.IMPORTED, imports.judge)
+def a_misused_flag_hides_a_live_excursion(record: Record) -> None:
+    next(it for it in last_list(record) if DEPOTS[it["depot"]].misuses_history and not it["withdrawn"])["imported"] = (
+        True
+    )
+
+
+@breaks(Promise.IMPORTED, imports.judge)
+def old_readings_are_imported_without_the_flag(record: Record) -> None:
+    for call in record.calls:
+        call.path = call.path.removesuffix("?history=true")
+
+
+@breaks(Promise.IMPORTED, imports.judge)
+def history_is_never_imported(record: Record) -> None:
+    for excursion in last_list(record):
+        excursion["imported"] = False
+
+
+@breaks(Promise.IMPORTED, imports.judge)
+def history_pages(record: Record) -> None:
+    delivery, alert = next(iter(Facts(record).alerts.values()))[0]
+    imported = (it["id"] for it in last_list(record) if it["imported"])
+    delivery.body += [alert | {"labels": alert["labels"] | {"excursion": name}} for name in imported]
+
+
+@breaks(Promise.IDS, excursions.judge)
 def a_depot_has_another_id(record: Record) -> None:
     record.answered("own excursions")[0].reply["excursions"][0]["id"] = "local"
 
@@ -295,7 +400,8 @@ def a_defrost_is_not_explained(record: Record) -> None:
 
 @breaks(Promise.PAGED, shift.judge)
 def an_excursion_pages_nobody(record: Record) -> None:
-    unpaged = next(it["id"] for it in last_list(record) if not it["explained"] and not it["acknowledged"])
+    excuses = ("explained", "acknowledged", "withdrawn", "imported")
+    unpaged = next(it["id"] for it in last_list(record) if not any(it[excuse] for excuse in excuses))
     for delivery in record.deliveries:
         if delivery.path.endswith("/alerts"):
             delivery.body = [alert for alert in delivery.body if alert["labels"].get("excursion") != unpaged]
@@ -307,16 +413,65 @@ def a_siren_is_left_sounding(record: Record) -> None:
     record.deliveries.append(replace(record.deliveries[-1], path=f"/siren/{STEADY}", body={"open": [over]}))
 
 
-@breaks(Promise.NOTES, shift.judge)
+@breaks(Promise.NOTES, notes.judge)
 def notes_are_kept_twice(record: Record) -> None:
     for excursion in last_list(record):
         excursion["acknowledgements"] *= 2
 
 
-@breaks(Promise.NOTES, shift.judge)
+@breaks(Promise.NOTES, notes.judge)
 def notes_are_lost(record: Record) -> None:
     for excursion in last_list(record):
         excursion["acknowledgements"] = []
+
+
+@breaks(Promise.NOTES, notes.judge)
+def a_note_is_on_another_sensors_excursion(record: Record) -> None:
+    next(it for it in last_list(record) if it["acknowledgements"])["sensor"] = "s14"
+
+
+@breaks(Promise.NOTES, notes.judge)
+def a_note_on_a_run_that_is_not_listed_is_shown_nowhere(record: Record) -> None:
+    _, entry = note_on_a_run_that_is_not_listed(record)
+    entry["what"] = ""
+
+
+@breaks(Promise.NOTES, notes.judge)
+def a_note_stays_in_the_audit_log_though_its_run_is_listed(record: Record) -> None:
+    seen, _ = note_on_a_run_that_is_not_listed(record)
+    seen |= probes_excursion(record, explained=False) | {"id": seen["id"]}
+
+
+@breaks(Promise.VAULT, restores.judge)
+def a_vault_that_is_away_passes_for_whole(record: Record) -> None:
+    last = record.answered("status")[-1]
+    record.faults.append(Fault("vault", "vault", last.sent - 11_000, last.received + 1))
+
+
+@breaks(Promise.VAULT, restores.judge)
+def the_vault_stays_behind(record: Record) -> None:
+    record.answered("status")[-1].reply["vault"] = "behind"
+
+
+@breaks(Promise.VAULT, restores.judge)
+def a_restore_with_a_whole_vault_begins_an_epoch(record: Record) -> None:
+    record.faults = [replace(fault, kind="restore") if fault.kind == "epoch" else fault for fault in record.faults]
+
+
+@breaks(Promise.EPOCH, restores.judge)
+def an_epoch_answers_before_it_is_accepted(record: Record) -> None:
+    refused = refusal_in_an_epoch(record)
+    refused.status, refused.reply = 200, last_snapshot(record)
+
+
+@breaks(Promise.EPOCH, restores.judge)
+def an_epoch_refuses_excursions_too(record: Record) -> None:
+    refusal_in_an_epoch(record).path = "excursions"
+
+
+@breaks(Promise.EPOCH, restores.judge)
+def an_epoch_is_not_audited(record: Record) -> None:
+    record.answered("audit")[-1].reply.clear()
 
 
 @breaks(Promise.ASK, archive.judge)

@@ -1,0 +1,42 @@
+"""Which excursions are `imported`, by the batches that their readings came in."""
+
+from collections import defaultdict
+
+from ..fleet import LIMIT
+from ..record import Json
+from .facts import Counted, Facts
+from .receipts import Receipt, receipts
+from .verdict import Promise, Verdict
+
+
+def judge(facts: Facts, verdict: Verdict) -> None:
+    flags: dict[tuple[str, int], set[bool]] = defaultdict(set)
+    for call in facts.record.calls:
+        for item in call.body if call.purpose == "readings" else ():
+            flags[item["sensor"], item["time"]].add(call.path.endswith("history=true"))
+    may_be_unflagged = {reading[:2] for it in receipts(facts) if _may_lose_its_flag(it) for reading in it.taken}
+
+    for excursion in (it for it in facts.excursions if not it["withdrawn"]):
+        may_be = must_be = False
+        if excursion["end"] and excursion["end"] < facts.record.calls[0].sent:
+            shaping = _readings_that_shape(facts, excursion)
+            last = max((reading.logged_at for reading in shaping), default=0)
+            may_be = any(True in flags[reading[:2]] for reading in shaping if reading.logged_at == last)
+            must_be = excursion["sensor"] not in facts.moves and all(
+                flags[reading[:2]] == {True} and reading[:2] not in may_be_unflagged for reading in shaping
+            )
+        verdict.check(Promise.IMPORTED, may_be if excursion["imported"] else not must_be, excursion)
+        if must_be:
+            verdict.check(Promise.IMPORTED, excursion["id"] not in facts.alerts, "it has paged", excursion)
+
+
+def _may_lose_its_flag(receipt: Receipt) -> bool:
+    return bool(receipt.call.reply["pending"]) or receipt.may_count_later
+
+
+def _readings_that_shape(facts: Facts, excursion: Json) -> list[Counted]:
+    """Its own, the one that ends it, and any that has split it from an earlier run."""
+    stay = facts.stays.get((excursion["sensor"], excursion["depot"]), [])
+    before = [reading for reading in stay if reading.time < excursion["start"]][-2:]
+    splitting = before[1:] if before and before[0].value > LIMIT else []
+    return splitting + [reading for reading in stay if excursion["start"] <= reading.time <= excursion["end"]]
