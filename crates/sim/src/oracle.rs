@@ -108,7 +108,8 @@ impl Oracle {
 
     pub fn check(&mut self, now: Instant, state: &State, answers: &Answers, all: bool, demands: Demands) -> Result<()> {
         ensure!(answers.version >= self.version, "the version moved backward: from {}", self.version);
-        self.version = answers.version;
+        // Roots that have loaded the vault give out no version until it is theirs, and may be lost before that.
+        self.version = if state.is_resuming() { self.version } else { answers.version };
         self.greatest_lead = self.greatest_lead.max(answers.time - crate::clock::EPOCH - now);
         self.roll_forward(state);
         for (depot, entry) in state.catalog().depots.iter().enumerate() {

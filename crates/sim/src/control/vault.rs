@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, anyhow, ensure};
 use fastrand::Rng;
 use tiertrack_query::Millis;
-use tiertrack_root::vault::{Heir, Name, Object, Reply, Request, Shelf, Shipper, Standing, Ticket, VaultStep, replay};
+use tiertrack_root::vault::{
+    Heir, Name, Object, Position, Reply, Request, Shelf, Shipper, Standing, Ticket, VaultStep, replay,
+};
 use tiertrack_root::{Command, Reader, State};
 
 use super::{ControlRoom, Proposal};
@@ -57,8 +59,10 @@ pub struct Vault {
     under_way: BTreeMap<(Instant, u64), (Option<Ticket>, Request)>,
     pub(super) shipper: Option<Shipper<Edit>>,
     wake_at: Instant,
-    /// By reign, what its leader had not seen applied, and how many commands came before that.
-    left_over: BTreeMap<u64, LeftOver>,
+    /// By group and reign, what its leader had not seen applied, and how many commands came before that.
+    left_over: BTreeMap<(u64, u64), LeftOver>,
+    /// The state that the last load found, and its place.
+    last_loaded: Option<(Position, Vec<u8>)>,
     /// What the roots have had since they lost their disks, until a leader has read the vault. It comes with whether that was whole.
     pub restored: Option<(Heir, bool)>,
     /// Since when it has had a leader, and no fault.
@@ -77,6 +81,7 @@ impl Vault {
             shipper: None,
             wake_at: NEVER,
             left_over: BTreeMap::new(),
+            last_loaded: None,
             restored: None,
             well_since: None,
             loads: 0,
@@ -164,14 +169,7 @@ impl ControlRoom {
         let Some(vault) = &mut self.vault else { return };
         vault.wake_at = NEVER;
         while let Some(first) = vault.under_way.first_entry().filter(|it| it.key().0 <= at) {
-            let ((_, draw), (ticket, request)) = first.remove_entry();
-            // Between two loads, lost roots' write would give the second a command that no judge has seen. So it lands later still.
-            if let (Request::Write(object), Standing::Loaded { .. }) = (&request, self.state.vault())
-                && object.name.end().group < self.state.vault_writer().0
-            {
-                vault.under_way.insert((at + 500, draw), (ticket, request));
-                continue;
-            }
+            let (ticket, request) = first.remove();
             let reply = vault.carry_out(request, ticket.map(|_| &self.state));
             if let Some(((ticket, shipper), leader)) = ticket.zip(vault.shipper.as_mut()).zip(self.leader) {
                 shipper.replied(self.roots[leader].clock.now(at).mono, ticket, reply);
@@ -188,7 +186,7 @@ impl ControlRoom {
             self.state.vault_position().commands,
             proposed.chain(shipper.held().filter(|it| !is_gap(&it.0)).cloned()).collect(),
         );
-        vault.left_over.insert(self.state.vault_writer().1, left);
+        vault.left_over.insert(self.state.vault_writer(), left);
         vault.under_way.values_mut().for_each(|it| it.0 = None);
         (vault.wake_at, vault.well_since) = (NEVER, None);
         self.proposed.truncate(if self.rng.bool() { 0 } else { usize::MAX });
@@ -210,13 +208,18 @@ impl ControlRoom {
         let loaded = replay(&vault.objects.names(), &mut vault.objects, &Default::default())
             .map_err(|why| anyhow!("a vault is unusable: {why}"))?;
         let (mut loaded, _) = loaded.filter(|it| it.1).context("a whole vault is not taken for whole")?;
-        let (own, end) = (self.state.vault_position(), loaded.vault_position());
-        if matches!(self.state.vault(), Standing::Loaded { .. }) && end <= own {
-            return Ok(true);
+        let end = loaded.vault_position();
+        if matches!(self.state.vault(), Standing::Loaded { .. }) && end <= self.state.vault_position() {
+            // A write of the first roots may have landed since their heirs loaded the vault. Nothing counted at those.
+            let overtaken = vault.last_loaded.take_if(|it| it.0.group == end.group && it.0 < end);
+            let Some((_, snapshot)) = overtaken else { return Ok(true) };
+            (self.state, self.reader) = (State::restore(&snapshot)?, Reader::default());
         }
+        let own = self.state.vault_position();
         ensure!(end >= own, "a whole vault lacks a command: it goes to {end}, and not {own}");
         if end > own {
-            let (before, left) = vault.left_over.get(&end.reign).context("a vault has what no leader shipped")?;
+            let (before, left) =
+                vault.left_over.get(&(end.group, end.reign)).context("a vault has what no leader shipped")?;
             let tail = &left[(own.commands - before) as usize..(end.commands - before) as usize];
             self.proposed.extend(tail.iter().cloned().map(|(command, edit)| Proposal {
                 commits_at: at,
@@ -228,6 +231,7 @@ impl ControlRoom {
         [&mut loaded, &mut self.state].into_iter().for_each(|state| state.replay_reign(reign));
         (self.snapshot, self.journal) = (self.state.snapshot(), Vec::new());
         ensure!(end > own || loaded.digest()() == self.state.digest()(), "a vault has another state: at {end}");
+        vault.last_loaded = Some((own, self.snapshot.clone()));
         Ok(end == own)
     }
 
