@@ -12,6 +12,8 @@ pub const STOP_WAITING: &str = "tiertrack migrate --call-it-a-restore";
 const AWAITED_FOR: Millis = 20_000;
 /// A gap that one slow write has caused is mended well within this.
 const BEHIND_FOR: Millis = 15_000;
+/// So that a page can still be read.
+const MOST_NAMED: usize = 20;
 
 pub(super) fn signs(state: &State) -> Vec<(Trouble, Sign)> {
     let depots =
@@ -30,6 +32,11 @@ pub(super) fn signs(state: &State) -> Vec<(Trouble, Sign)> {
                 patience: AWAITED_FOR,
             },
         )
+    });
+    let quorum = state.why_a_quorum_is_awaited().map(|why| {
+        let hubs = Vec::from_iter(state.unheard_hubs().take(MOST_NAMED)).join(" ");
+        let reason = format!("{why}. To do without those that are away, run `tiertrack catalog give-up {hubs}`");
+        (Trouble::Epoch, Sign::Present { reason, patience: AWAITED_FOR })
     });
     let awaited = state.awaited_hubs().filter(|_| !state.doubts_its_disk()).map(|(hub, differs)| {
         let (reason, patience) = match differs {
@@ -61,7 +68,11 @@ pub(super) fn signs(state: &State) -> Vec<(Trouble, Sign)> {
         );
         (Trouble::Epoch, Sign::Present { reason, patience: 0 })
     });
-    held.chain(awaited).chain(behind).chain(vault).chain(doubt.or(epoch)).collect()
+    held.chain(awaited)
+        .chain(behind)
+        .chain(vault)
+        .chain(doubt.or(epoch).or(quorum.filter(|_| !state.is_resuming())))
+        .collect()
 }
 
 #[test]

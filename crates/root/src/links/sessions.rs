@@ -727,7 +727,7 @@ impl Sessions {
             leaders,
             budget_clock: Some(state.budget_clock()),
             repaid: link.repaid,
-            version: state.version_for_hubs().filter(|_| matches!(link.supply, Supply::After(_))),
+            version: state.version_for(link.hub).filter(|_| matches!(link.supply, Supply::After(_))),
         };
         let must_wait =
             |draft: &Draft| matches!((link.supply, &draft.message), (Supply::Unknown { .. }, RootToHub::Revise(_)));

@@ -114,7 +114,11 @@ impl State {
 
     /// Whether no answer is given, since it might cover less than one that has been.
     pub fn withholds_answers(&self) -> bool {
-        self.is_catching_up() || self.awaits_an_operator() || self.is_resuming() || self.awaits_a_first_hub()
+        self.is_catching_up()
+            || self.awaits_an_operator()
+            || self.is_resuming()
+            || self.awaits_a_first_hub()
+            || self.awaits_a_quorum()
     }
 
     pub fn is_catching_up(&self) -> bool {

@@ -404,6 +404,13 @@ impl State {
         }
     }
 
+    /// The same for each that it has. The active one goes last, so that none takes its place.
+    pub(super) fn unlink_all(&mut self, hub: HubId) {
+        let record = &self.hubs[hub as usize];
+        let links = Vec::from_iter(record.standbys.iter().chain(&record.link).copied());
+        links.into_iter().for_each(|link| self.unlink(hub, link, false));
+    }
+
     /// Closes all of a hub's links.
     pub(super) fn disconnect(&mut self, hub: HubId) {
         let record = &mut self.hubs[hub as usize];

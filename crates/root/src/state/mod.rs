@@ -251,6 +251,7 @@ impl State {
         match command {
             // The vault never has these, so they must leave no trace in what it does have.
             Command::Vault(VaultStep::Reign { group }) => self.begin_reign(group),
+            Command::Vault(VaultStep::Reboot) => self.note_reboot(),
             Command::Vault(VaultStep::Part { number, is_last, bytes }) => {
                 self.take_part_of_state(number, is_last, bytes)
             }

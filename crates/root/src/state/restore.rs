@@ -223,12 +223,16 @@ impl State {
         !self.catalog.hubs[hub as usize].retired && !self.restore.given_up.contains(&hub) && !self.is_hub_shut_out(hub)
     }
 
+    pub(super) fn counted_hubs(&self) -> impl Iterator<Item = HubId> {
+        (0..self.hubs.len() as HubId).filter(|&hub| self.counts_as_a_hub(hub))
+    }
+
     pub(super) fn has_hubs_to_hear(&self) -> bool {
-        (0..self.hubs.len() as HubId).any(|hub| self.counts_as_a_hub(hub))
+        self.counted_hubs().next().is_some()
     }
 
     fn have_most_hubs_shown(&self) -> bool {
-        let hubs = || (0..self.hubs.len() as HubId).filter(|&hub| self.counts_as_a_hub(hub));
+        let hubs = || self.counted_hubs();
         let is_judging = hubs().any(|hub| self.restore.heads.get(&hub).is_some_and(|it| it.1));
         let (shown, all) = (hubs().filter(|hub| self.restore.shown.contains(hub)).count(), hubs().count());
         all == 0 || 2 * shown > all && !is_judging
@@ -294,6 +298,7 @@ impl State {
         if self.restore.wait == Wait::History && self.awaited_hubs().next().is_none() {
             self.end_wait();
         }
+        self.review_quorum();
         self.read_a_history();
     }
 
@@ -382,10 +387,16 @@ impl State {
     /// Some node knows of more than these roots. Returns whether that is news, which it is unless an epoch explains it.
     pub(super) fn takes_proof(&mut self, tag: u64, why: &str) -> bool {
         let is_explained = matches!(self.restore.origin, Origin::Epoch { .. }) && !self.restore.was_loaded;
-        if !is_explained && !self.turns_to_the_vault() {
-            self.turn_into_epoch(tag ^ self.version, self.ticked_at.unwrap_or(0), why, |_| {});
+        if !is_explained {
+            self.learn_of_being_old(tag, why);
         }
         !is_explained
+    }
+
+    pub(super) fn learn_of_being_old(&mut self, tag: u64, why: &str) {
+        if !self.turns_to_the_vault() {
+            self.turn_into_epoch(tag ^ self.version, self.ticked_at.unwrap_or(0), why, |_| {});
+        }
     }
 
     /// From now on the hub is sent all that follows its first so many blocks.
@@ -421,7 +432,7 @@ impl State {
             self.gather_without(who, time, names);
             return Outcome::Done;
         }
-        let is_unheard = |hub| self.counts_as_a_hub(hub) && !self.restore.shown.contains(&hub);
+        let is_unheard = |hub| self.counts_as_a_hub(hub) && self.is_unheard(hub);
         names.retain(|name| self.awaited_hubs().any(|it| it.0 == name) || is_unheard(self.index.hubs[name]));
         if !names.is_empty() {
             for hub in Vec::from_iter(names.iter().map(|name| self.index.hubs[name])) {

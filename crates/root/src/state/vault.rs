@@ -1,5 +1,6 @@
 //! What every root knows of [the vault](crate::vault): how far the log has got, and whether the vault has it all.
 
+mod quorum;
 mod vouching;
 
 use std::collections::BTreeSet;
@@ -11,6 +12,7 @@ use tiertrack_protocol::history::{Act, Revocations};
 use tiertrack_protocol::{Token, TokenHash};
 use tiertrack_query::Time;
 
+use self::quorum::Quorum;
 use self::vouching::Vouching;
 use super::State;
 use super::founding::in_parts;
@@ -38,19 +40,31 @@ pub enum Standing {
 pub enum VaultStep {
     /// A leader's first command, which is not shipped. Nothing of an earlier leader's can commit after it. With a vault, it has
     /// a number for the group, in case that needs one.
-    Reign { group: Option<u64> },
+    Reign {
+        group: Option<u64>,
+    },
     /// What follows has not been shipped.
-    Gap { reign: u64 },
+    Gap {
+        reign: u64,
+    },
     /// Why the vault is behind.
     Failed(String),
     /// The vault has all that came before.
     Whole,
     /// A part of a state that takes the place of this one. It is not shipped.
-    Part { number: usize, is_last: bool, bytes: Arc<[u8]> },
+    Part {
+        number: usize,
+        is_last: bool,
+        bytes: Arc<[u8]>,
+    },
     /// The roots' disks may be old copies, and the vault has not shown that they are not. It is not shipped.
     Doubt(Time),
     /// The vault has been read since and has no later state, or an operator vouches for the disks. It is not shipped.
     EndOfDoubt,
+    /// No root has shown that its disk is no old copy, and the vault may be a copy of the same age. It is not shipped, so it only
+    /// withholds answers, and has each leader begin with [`VaultStep::AskHubs`].
+    Reboot,
+    AskHubs,
 }
 
 /// Whether the roots may write to a vault that others have written to.
@@ -83,6 +97,7 @@ pub(super) struct VaultRecord {
     /// Some roots of this network have had a vault, or may have.
     was_used: bool,
     vouching: Vouching,
+    quorum: Quorum,
 }
 
 impl VaultRecord {
@@ -113,6 +128,7 @@ impl VaultRecord {
     pub fn note_epoch(&mut self) {
         self.standing = if self.is_loaded() { Standing::Behind } else { self.standing };
         self.vouching.note_epoch();
+        self.quorum = Quorum::default();
     }
 
     pub fn hear_hubs(&mut self) {
@@ -185,7 +201,10 @@ impl State {
 
     pub(super) fn take_vault_step(&mut self, step: VaultStep) {
         match step {
-            VaultStep::Reign { .. } | VaultStep::Part { .. } => unreachable!("it has no place in the shipped log"),
+            VaultStep::Reign { .. } | VaultStep::Part { .. } | VaultStep::Reboot => {
+                unreachable!("it has no place in the shipped log")
+            }
+            VaultStep::AskHubs => self.ask_hubs_after_a_reboot(),
             VaultStep::Gap { reign } => {
                 self.vault.writer.1 = reign;
                 self.leave_the_vault(Standing::Behind);

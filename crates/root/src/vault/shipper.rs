@@ -134,7 +134,11 @@ impl<T> Shipper<T> {
         };
         Shipper {
             mode,
-            queue: VecDeque::new(),
+            queue: state
+                .has_yet_to_ask_hubs()
+                .then_some((Command::Vault(VaultStep::AskHubs), None))
+                .into_iter()
+                .collect(),
             batched_at: Mono::LONG_AGO,
             batches: VecDeque::new(),
             position: state.vault_position(),

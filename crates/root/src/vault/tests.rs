@@ -1,5 +1,7 @@
 //! A leader, a state and a store, in virtual time. The simulator has the same with hubs and depots.
 
+mod quorums;
+
 use std::collections::BTreeMap;
 
 use tiertrack_protocol::message::HubToRoot;
@@ -47,8 +49,12 @@ pub(crate) fn founded() -> State {
 }
 
 fn founded_at(time: i64) -> State {
+    founded_with(&["h"], time)
+}
+
+fn founded_with(hubs: &[&str], time: i64) -> State {
     let fleet = Fleet {
-        hubs: vec![FleetHub { name: "h".into(), address: None }],
+        hubs: hubs.iter().map(|&name| FleetHub { name: name.into(), address: None }).collect(),
         depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
         ..Fleet::default()
     };
@@ -127,13 +133,17 @@ impl Rig {
     }
 
     fn link_hub(&mut self, knows_of_later: bool) {
+        self.link(0, knows_of_later);
+    }
+
+    fn link(&mut self, hub: u32, knows_of_later: bool) {
         let resumed = HubToRoot::Resumed { unspent: 0, before: None, elapsed: None };
         let said = [HubToRoot::Hello { run: self.state.version(), seeking: None }].into_iter();
         let said = said.chain(knows_of_later.then_some(HubToRoot::KnowsOfLater)).chain([resumed]);
         for (number, message) in (1..).zip(said) {
             let (steps, transit) = (Vec::new(), Default::default());
             let event = LinkEvent::Heard { message, steps, cost: 0, transit, is_timely: true };
-            let event = Forwarded { number, hub: 0, conn: 0, on_credit: 0, overhead: 0, event };
+            let event = Forwarded { number, hub, conn: 0, on_credit: 0, overhead: 0, event };
             self.shipper.push(Command::Link { root: self.state.version(), clock: Default::default(), event }, None);
         }
         self.run(100);

@@ -9,6 +9,7 @@ use crate::control::VaultFault;
 use crate::rewinds::Rewinds;
 use crate::rewinds::Step::{Backup, Fault, StartAnew};
 use crate::roster::Node;
+use crate::world::World;
 
 /// Longer than a hub goes without a heartbeat.
 const AGES: [Millis; 3] = [12_000, 17_300, 60_000];
@@ -103,6 +104,41 @@ fn an_image_of_any_age_takes_nothing_back_if_the_vault_is_there() {
         rewinds.run_for(400 * seed as Millis).unwrap();
         lose_depot_and_restart_hubs(&mut rewinds);
         put_back(&mut rewinds, &image, VaultFault::Well);
+        assert!(!rewinds.world.control.state.withholds_answers(), "{seed}");
+        finish(rewinds);
+    }
+}
+
+#[test]
+fn an_image_of_the_roots_with_their_vault_begins_an_epoch() {
+    for seed in 0..24 {
+        let mut rewinds = start(seed);
+        let control = &rewinds.world.control;
+        let (image, objects) = (control.state.snapshot(), control.vault.as_ref().unwrap().objects.clone());
+        rewinds.run_for(AGES[seed as usize % 3]).unwrap();
+        lose_depot_and_restart_hubs(&mut rewinds);
+        let put_back = |world: &mut World| {
+            let vault = world.control.vault.as_mut().unwrap();
+            vault.replace();
+            vault.objects = objects;
+            world.control.start_from_an_image(world.now, &image)
+        };
+        rewinds.world.while_roots_are_down(put_back).unwrap();
+        rewinds.run_for(30_000).unwrap_or_else(|error| panic!("{seed}: {error:#}"));
+        assert!(rewinds.world.control.state.awaits_an_operator(), "{seed}");
+        finish(rewinds);
+    }
+}
+
+#[test]
+fn a_reboot_while_one_of_two_hubs_is_down_is_no_epoch_when_that_returns() {
+    for seed in 0..24 {
+        let (mut rewinds, node) = (start(seed), Node::Hub(seed as usize / 2 % 2));
+        rewinds.after(Fault(Action::Kill { node }), 400 * seed as Millis).unwrap();
+        let disk = rewinds.world.control.state.snapshot();
+        put_back(&mut rewinds, &disk, VaultFault::Well);
+        assert!(!rewinds.world.control.state.withholds_answers(), "{seed}");
+        rewinds.after(Fault(Action::Start { node }), 20_000).unwrap();
         assert!(!rewinds.world.control.state.withholds_answers(), "{seed}");
         finish(rewinds);
     }

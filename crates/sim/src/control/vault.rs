@@ -239,6 +239,7 @@ impl ControlRoom {
     #[cfg(test)]
     pub fn start_from_an_image(&mut self, at: Instant, image: &[u8]) -> Result<()> {
         (self.state, self.proposed) = (State::restore(image)?, Default::default());
+        self.state.apply(Command::Vault(VaultStep::Reboot));
         self.consult_the_vault(at, Heir::on_an_unproven_disk)
     }
 

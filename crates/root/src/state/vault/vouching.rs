@@ -5,7 +5,8 @@
 //!
 //! | The roots begin with | Who vouches | Until then |
 //! |---|---|---|
-//! | Disks that are proven not to be old copies, or that a whole vault agrees with | Nobody need | |
+//! | Disks that are proven not to be old copies | Nobody need | |
+//! | Disks that a whole vault agrees with, or that have no vault | [Half the hubs](super::quorum) | No answer is given |
 //! | Any other disks | The vault once it can be read, or over half the hubs | Nothing counts, and no token is taken |
 //! | The vault's state | Over half the hubs | Nothing counts, and only the tokens that the operator brought are taken |
 //! | A founding | Any hub | No answer is given |
@@ -57,11 +58,15 @@ impl Vouching {
 }
 
 impl State {
-    /// Call before the version moves on. A hub that was not asked after an earlier load can have been told of nothing since.
+    /// Call before the version moves on. A hub that has not answered an earlier question can have been told of nothing since.
+    pub(super) fn note_known_version(&mut self) {
+        let known_to = &mut self.vault.vouching.known_to;
+        (0..self.hubs.len() as HubId).for_each(|hub| _ = known_to.entry(hub).or_insert(self.version));
+    }
+
     fn ask_hubs(&mut self, source: Source, accepts_an_epoch: bool, time: Time) {
-        let vouching = &mut self.vault.vouching;
-        vouching.source = source;
-        (0..self.hubs.len() as HubId).for_each(|hub| _ = vouching.known_to.entry(hub).or_insert(self.version));
+        self.vault.vouching.source = source;
+        self.note_known_version();
         self.await_most_hubs(accepts_an_epoch);
         self.await_witnesses();
         self.pass_unknown_versions(time);
@@ -148,17 +153,21 @@ impl State {
     }
 
     /// What a hub may be told, once it has been asked.
-    pub(crate) fn version_for_hubs(&self) -> Option<u64> {
-        (!self.is_resuming()).then_some(self.version)
+    pub(crate) fn version_for(&self, hub: HubId) -> Option<u64> {
+        (!self.is_resuming() && self.known_to(hub).is_none()).then_some(self.version)
     }
 
     pub(in crate::state) fn known_to(&self, hub: HubId) -> Option<u64> {
         self.vault.vouching.known_to.get(&hub).copied()
     }
 
+    /// No earlier epoch explains that, since its versions have passed all before it.
     pub(in crate::state) fn hear_of_later_version(&mut self, hub: HubId) {
         if let Some(version) = self.known_to(hub) {
-            self.takes_proof(version.rotate_left(32), "a hub has been told of a later state than these roots had");
+            self.learn_of_being_old(
+                version.rotate_left(32),
+                "a hub has been told of a later state than these roots had",
+            );
         }
     }
 

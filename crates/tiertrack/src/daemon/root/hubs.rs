@@ -149,7 +149,7 @@ pub(super) async fn send_heartbeats(
         let heartbeat = Forward::heartbeat(shared_status.id.load(Ordering::Relaxed));
         let clocks = root.clock.lock().reading(clock::now());
         if let Some(receipt) = send(root.clone(), heartbeat.with_clocks(clocks)).await {
-            *shared_status.unread_vault.lock() = None;
+            shared_status.note_a_leader();
             receipts.send_replace(Some(receipt));
         }
         tokio::select! {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -44,17 +44,29 @@ pub(super) struct SharedStatus {
     pub leaders: Arc<Mutex<Leaders>>,
     /// Why no root may answer if this one leads: the vault may have a later state. That ends once any leader has looked.
     pub unread_vault: Mutex<Option<String>>,
+    /// Whether any root has led since this one started.
+    has_had_a_leader: AtomicBool,
 }
 
 impl SharedStatus {
     pub fn new(vault: Option<&tiertrack_archive::Location>) -> SharedStatus {
         SharedStatus {
             unread_vault: Mutex::new(vault.map(|at| format!("reading the vault at {at}"))),
+            has_had_a_leader: AtomicBool::new(false),
             epoch: Mutex::new(0),
             id: AtomicU64::new(rand::random()),
             traffic: Mutex::default(),
             leaders: Arc::default(),
         }
+    }
+
+    pub fn note_a_leader(&self) {
+        self.has_had_a_leader.store(true, Ordering::Relaxed);
+        *self.unread_vault.lock() = None;
+    }
+
+    pub fn has_had_a_leader(&self) -> bool {
+        self.has_had_a_leader.load(Ordering::Relaxed)
     }
 
     pub fn is_leading(&self) -> bool {

@@ -72,18 +72,18 @@ impl Succession {
     /// Returns whether this root may lead now. If not, it is to try again. Fails if the network must be founded and cannot be.
     pub async fn take_over(&self, root: &Root, leader: &Leader, status: &SharedStatus) -> anyhow::Result<bool> {
         let (is_founded, standing) = root.glance(|state| (state.is_founded(), state.vault())).await;
-        let mut listed = Vec::new();
+        let (is_first, mut listed) = (!status.has_had_a_leader(), Vec::new());
+        let is_unproven = is_first && !root.group.had_proven_disk();
         if let Some(vault) = &self.vault {
             if standing == Standing::None && is_founded {
                 make_folder(&vault.location);
             }
-            let is_first = status.unread_vault.lock().is_some();
             if is_first && self.trusts_disk && root.glance(State::doubts_its_disk).await {
                 propose(root, leader, [vec![Command::Vault(VaultStep::EndOfDoubt)]]).await;
                 return Ok(false);
             }
             if is_first || root.glance(|state| state.doubted_place().is_some()).await {
-                match self.read(vault, root, is_founded, is_first && !root.group.had_proven_disk()).await? {
+                match self.read(vault, root, is_founded, is_unproven).await? {
                     Ok((names, entries)) if entries.is_empty() => listed = names,
                     Ok((_, entries)) => {
                         propose(root, leader, entries).await;
@@ -101,13 +101,19 @@ impl Succession {
             }
         }
         let mut commands = if is_founded { Vec::new() } else { self.found(root).await? };
+        // A restore is known to have gone back.
+        if is_unproven && is_founded && !self.trusts_disk && standing != Standing::Unread {
+            commands.push(Command::Vault(VaultStep::Reboot));
+        }
         let group = self.vault.is_some().then(|| Heir::group_after(&listed, root.now().wall.to_time()));
         if group.is_some() || standing != Standing::None || !is_founded {
             commands.push(Command::Vault(VaultStep::Reign { group }));
         }
         let may_lead = propose(root, leader, commands.into_iter().map(|it| vec![it])).await
             && root.glance(State::is_founded).await;
-        status.unread_vault.lock().take_if(|_| may_lead);
+        if may_lead {
+            status.note_a_leader();
+        }
         Ok(may_lead)
     }
 

@@ -35,6 +35,10 @@ fn why_no_answer(state: &tiertrack_root::State) -> String {
     if state.vault() == (Standing::Loaded { has_heard_hubs: true }) {
         return "the restored roots are writing their state to the vault".to_owned();
     }
+    if let Some(why) = state.why_a_quorum_is_awaited().filter(|_| !state.is_resuming()) {
+        let hubs = first_few(state.unheard_hubs());
+        return format!("{why}. Connect these, or do without them by `tiertrack catalog give-up`: {hubs}");
+    }
     match first_few(state.depots_to_catch_up()) {
         _ if state.is_resuming() => format!(
             "the roots have loaded the vault, and are waiting for over half the hubs to show that it was whole. Connect these, or \

@@ -28,9 +28,9 @@ fn take_image(network: &mut Network) -> impl Fn(&mut Network) + use<> {
 fn count_and_tell_hubs(network: &Network) -> u64 {
     network.await_value("total", network.log("d1", "t1", 7.0));
     let version = network.snapshot().unwrap()["version"].as_u64().unwrap();
-    until("a hub has been told", || {
+    until("the hubs have been told", || {
         let told = |hub| serde_json::from_slice::<Value>(&fs::read(network.node(hub).data.join("minute")).ok()?).ok();
-        ["h1", "h2"].into_iter().filter_map(told).any(|it| it[0]["version"].as_u64() >= Some(version))
+        ["h1", "h2"].into_iter().map(told).all(|it| it.is_some_and(|it| it[0]["version"].as_u64() >= Some(version)))
     });
     version
 }
@@ -135,6 +135,25 @@ fn an_old_image_waits_for_a_vault_that_is_away_and_takes_nothing_back() {
     let first = network.await_snapshot("it answers", |_| true);
     assert!(first["version"].as_u64() > Some(version) && first["sources"][0]["readings"] == 1, "{first}");
     await_vault(&network, "r1", "whole");
+}
+
+#[test]
+fn an_image_that_has_the_vault_too_begins_an_epoch() {
+    let mut network = Network::start();
+    let root = network.node("r1");
+    let folders = [root.data.clone(), root.tls.clone(), network.path("network/vault")];
+    let images = ["image-data", "image-tls", "image-vault"].map(|name| network.path(name));
+    await_vault(&network, "r1", "whole");
+    network.kill("r1");
+    folders.iter().zip(&images).for_each(|(own, image)| copy(own, image));
+    network.restart("r1");
+    count_and_tell_hubs(&network);
+    ["d1", "r1", "h1", "h2"].into_iter().for_each(|node| network.kill(node));
+    folders.iter().zip(&images).for_each(|(own, image)| copy(image, own));
+    network.restart("r1");
+    await_refusal(&network, "have rebooted");
+    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+    await_refusal(&network, "--call-it-a-restore");
 }
 
 #[test]
