@@ -25,13 +25,11 @@ pub(super) fn signs(state: &State) -> Vec<(Trouble, Sign)> {
     });
     // Roots that doubt their disks take no token, so no hub can be given up.
     let doubt = state.why_disks_are_doubted().map(|why| {
-        (
-            Trouble::Epoch,
-            Sign::Present {
-                reason: format!("no reading counts, and no excursion pages: {why}"),
-                patience: AWAITED_FOR,
-            },
-        )
+        let meanwhile = match state.counts_in_doubt() {
+            true => "excursions page, but no token is taken",
+            false => "no reading counts, and no excursion pages",
+        };
+        (Trouble::Epoch, Sign::Present { reason: format!("{meanwhile}: {why}"), patience: AWAITED_FOR })
     });
     let quorum = state.why_a_quorum_is_awaited().map(|why| {
         let hubs = Vec::from_iter(state.unheard_hubs().take(MOST_NAMED)).join(" ");

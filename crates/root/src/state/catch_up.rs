@@ -118,7 +118,7 @@ impl State {
             || self.awaits_an_operator()
             || self.is_resuming()
             || self.awaits_a_first_hub()
-            || self.awaits_a_quorum()
+            || self.awaits_a_quorum() || self.doubts_its_disk()
     }
 
     pub fn is_catching_up(&self) -> bool {

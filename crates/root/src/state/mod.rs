@@ -416,6 +416,7 @@ impl State {
         self.meter.tick(self.ticks, self.catalog.version);
         self.tend_hubs(elapsed);
         self.review_restore();
+        self.review_doubt();
         self.choose_archive();
         self.drain_absent_depots();
         self.send_moves();

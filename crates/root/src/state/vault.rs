@@ -74,6 +74,8 @@ pub(crate) enum Title {
     None,
     /// They were restored, and no hub has linked. It may be a rehearsal, beside roots that still use the vault.
     Unproven,
+    /// Their disks may be old copies, and the vault may have all that those lack.
+    Doubted,
     Heir,
 }
 
@@ -159,11 +161,12 @@ impl State {
 
     /// Whether nothing but the store itself keeps the vault from being whole.
     pub fn may_write_to_the_vault(&self) -> bool {
-        self.vault() != Standing::Loaded { has_heard_hubs: false } && self.title_to_the_vault() != Title::Unproven
+        self.vault() != Standing::Loaded { has_heard_hubs: false } && !matches!(self.title_to_the_vault(), Title::Unproven | Title::Doubted)
     }
 
     pub(crate) fn title_to_the_vault(&self) -> Title {
         match self.vault.is_heir {
+            _ if self.doubted_place().is_some() => Title::Doubted,
             false => Title::None,
             true if self.restore.shown.is_empty() => Title::Unproven,
             true => Title::Heir,

@@ -87,7 +87,8 @@ impl Heir {
 
     /// For a root that cannot show its disk to be no old copy, and has heard no leader since it started.
     pub fn on_an_unproven_disk(self) -> Heir {
-        if self.is_resuming || self.needs_the_vault() { self } else { Heir { disk: Disk::Unproven, ..self } }
+        let is_in_doubt = self.is_resuming || self.disk != Disk::Proven;
+        if is_in_doubt || self.needs_the_vault() { self } else { Heir { disk: Disk::Unproven, ..self } }
     }
 
     /// With the token that it would have been founded with.
@@ -152,8 +153,9 @@ impl Heir {
         {
             return Ok(in_place_of_all(&state));
         }
-        // Its log has moved on since the doubt began, so the tail cannot simply be proposed.
+        // Its log has moved on since the doubt began, so the tail cannot simply be proposed. Once anything has counted, it is a dead end.
         if self.disk == (Disk::Doubted { is_old: false })
+            && self.is_resuming
             && self.is_within(contents)
             && contents.end().writer() == self.writer
             && !contents.chain(self.position).is_empty()

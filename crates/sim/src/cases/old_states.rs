@@ -74,6 +74,10 @@ fn put_back(rewinds: &mut Rewinds, image: &[u8], fault: VaultFault) {
     world.set_vault(fault);
     world.while_roots_are_down(|world| world.control.start_from_an_image(world.now, image)).unwrap();
     rewinds.run_for(20_000).unwrap();
+    bring_the_vault_back(rewinds);
+}
+
+fn bring_the_vault_back(rewinds: &mut Rewinds) {
     let world = &mut rewinds.world;
     world.set_vault(VaultFault::Well);
     if world.control.has_word_from_the_vault() {
@@ -139,6 +143,26 @@ fn a_reboot_while_one_of_two_hubs_is_down_is_no_epoch_when_that_returns() {
         put_back(&mut rewinds, &disk, VaultFault::Well);
         assert!(!rewinds.world.control.state.withholds_answers(), "{seed}");
         rewinds.after(Fault(Action::Start { node }), 20_000).unwrap();
+        assert!(!rewinds.world.control.state.withholds_answers(), "{seed}");
+        finish(rewinds);
+    }
+}
+
+#[test]
+fn readings_count_after_a_reboot_while_the_vault_and_one_of_two_hubs_are_away() {
+    for seed in 0..24 {
+        let (mut rewinds, node) = (start(seed), Node::Hub(seed as usize / 2 % 2));
+        rewinds.after(Fault(Action::Kill { node }), 400 * seed as Millis).unwrap();
+        let (disk, world) = (rewinds.world.control.state.snapshot(), &mut rewinds.world);
+        world.set_vault(VaultFault::Down);
+        world.while_roots_are_down(|world| world.control.start_from_an_image(world.now, &disk)).unwrap();
+        rewinds.run_for(30_000).unwrap();
+        let is_current = rewinds.answers().unwrap().sources.iter().all(|it| !it.stale);
+        assert!(is_current && rewinds.world.control.state.withholds_answers(), "{seed}");
+        match seed % 3 {
+            0 => rewinds.after(Fault(Action::Start { node }), 30_000).unwrap(),
+            _ => bring_the_vault_back(&mut rewinds),
+        }
         assert!(!rewinds.world.control.state.withholds_answers(), "{seed}");
         finish(rewinds);
     }

@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | Disks that are proven not to be old copies | Nobody need | |
 //! | Disks that a whole vault agrees with, or that have no vault | [Half the hubs](super::quorum) | No answer is given |
-//! | Any other disks | The vault once it can be read, or over half the hubs | Nothing counts, and no token is taken |
+//! | Any other disks | The vault once it can be read, or over half the hubs | No token is taken. Nothing counts until a hub has vouched, and the others have had time to link |
 //! | The vault's state | Over half the hubs | Nothing counts, and only the tokens that the operator brought are taken |
 //! | A founding | Any hub | No answer is given |
 //!
@@ -17,10 +17,26 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::TokenHash;
+use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_query::{HubId, Time};
 
 use super::{Standing, State};
 use crate::vault::Position;
+
+/// Hubs that are running link within a few dials. One that shows old disks before anything has counted spares the network an epoch.
+const FOR_HUBS_TO_LINK: Duration = Duration::from_secs(10);
+
+/// How far a doubt of the disks has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Stage {
+    /// Since then. It ends with the wait for hubs.
+    Waiting(Mono),
+    /// A node has shown that they are old.
+    Old,
+    /// Too few hubs have vouched, and no excursion may go unpaged for that. It ends with the wait for witnesses.
+    Counting { may_ask_the_vault: bool },
+    Epoch,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Source {
@@ -30,8 +46,8 @@ enum Source {
     Founding,
     /// With the tokens that the operator vouches for.
     Vault(BTreeSet<TokenHash>),
-    /// One that may be an old copy, with where its log had got to. It `is_old` once a node has shown that.
-    Disk { position: Position, writer: (u64, u64), is_old: bool },
+    /// One that may be an old copy, with where its log had got to.
+    Disk { position: Position, writer: (u64, u64), stage: Stage },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -51,8 +67,17 @@ impl Vouching {
         self.known_to.clear();
         match &mut self.source {
             Source::Founding => self.source = Source::Own,
-            Source::Disk { is_old, .. } => *is_old = false,
-            Source::Own | Source::Vault(_) => {}
+            _ => self.enter(Stage::Epoch),
+        }
+    }
+
+    fn stage(&self) -> Option<Stage> {
+        if let Source::Disk { stage, .. } = self.source { Some(stage) } else { None }
+    }
+
+    fn enter(&mut self, next: Stage) {
+        if let Source::Disk { stage, .. } = &mut self.source {
+            *stage = next;
         }
     }
 }
@@ -81,7 +106,28 @@ impl State {
         if self.vault.standing == Standing::Whole {
             self.vault.standing = Standing::Loaded { has_heard_hubs: false };
         }
-        self.ask_hubs(Source::Disk { position, writer, is_old: false }, false, time);
+        self.ask_hubs(Source::Disk { position, writer, stage: Stage::Waiting(self.now) }, false, time);
+    }
+
+    /// Call at each tick. Whatever shows the disks to be old from then on begins an epoch, since the vault lacks what has counted.
+    pub(in crate::state) fn review_doubt(&mut self) {
+        let has_waited = |stage| matches!(stage, Stage::Waiting(since) if self.now - since >= FOR_HUBS_TO_LINK);
+        let is_open = self.is_resuming() && self.awaits_witnesses();
+        if !is_open || !self.vault.vouching.stage().is_some_and(has_waited) || self.restore.shown.is_empty() {
+            return;
+        }
+        let may_ask_the_vault = self.doubted_place().is_some();
+        self.vault.vouching.enter(Stage::Counting { may_ask_the_vault });
+        if may_ask_the_vault {
+            self.vault.failure = Some("the roots write nothing to it while their data may be an old copy".into());
+            self.leave_the_vault(Standing::Behind);
+        }
+        self.end_wait();
+    }
+
+    /// Whether readings count and excursions page, though the roots [doubt their disks](State::doubts_its_disk).
+    pub fn counts_in_doubt(&self) -> bool {
+        matches!(self.vault.vouching.stage(), Some(Stage::Counting { .. })) && self.awaits_witnesses()
     }
 
     /// What has been applied during the doubt is not in the vault, so there is a gap until the next state is.
@@ -97,7 +143,7 @@ impl State {
 
     /// Whether the roots are waiting to learn that their disks were not old copies.
     pub fn doubts_its_disk(&self) -> bool {
-        self.is_resuming() && self.is_from_a_doubted_disk()
+        self.is_resuming() && self.is_from_a_doubted_disk() || self.counts_in_doubt()
     }
 
     /// For an operator. It names no node, since no token is taken meanwhile.
@@ -121,22 +167,23 @@ impl State {
 
     /// The position and writer that the disks had, while the vault could still settle the doubt.
     pub fn doubted_place(&self) -> Option<(Position, (u64, u64))> {
-        let may_ask = self.vault.standing == Standing::Loaded { has_heard_hubs: false };
-        let Source::Disk { position, writer, .. } = self.vault.vouching.source else { return None };
+        let Source::Disk { position, writer, stage } = self.vault.vouching.source else { return None };
+        let may_ask = match stage {
+            Stage::Counting { may_ask_the_vault } => may_ask_the_vault && self.counts_in_doubt(),
+            _ => self.vault.standing == Standing::Loaded { has_heard_hubs: false },
+        };
         may_ask.then_some((position, writer))
     }
 
     /// Whether the disks have been shown to be old. The vault may have all that they lack, so the roots wait for it as restored ones do.
     pub fn awaits_the_vault(&self) -> bool {
-        matches!(self.vault.vouching.source, Source::Disk { is_old: true, .. })
+        self.vault.vouching.stage() == Some(Stage::Old)
     }
 
     /// Some node knows of more than this state. Returns whether the vault is to be awaited, in place of an epoch.
     pub(in crate::state) fn turns_to_the_vault(&mut self) -> bool {
-        let may_ask = self.doubted_place().is_some();
-        if let Source::Disk { is_old, .. } = &mut self.vault.vouching.source {
-            *is_old = may_ask;
-        }
+        let may_ask = self.doubted_place().is_some() && !self.counts_in_doubt();
+        self.vault.vouching.enter(if may_ask { Stage::Old } else { Stage::Epoch });
         may_ask
     }
 

@@ -83,3 +83,49 @@ fn the_vault_has_what_hubs_say_after_a_reboot_though_the_first_leader_fails_befo
     rig.run(100);
     assert!(rig.state.awaits_an_operator() && rig.store.load().unwrap().0.awaits_an_operator());
 }
+
+/// The roots of two hubs have rebooted without their vault, and have gone on with the first hub.
+fn counting_in_doubt(disk: &State) -> Rig {
+    let mut rig = rebooted(disk, None);
+    rig.link(0, false);
+    rig.run(5000);
+    assert!(rig.state.counts_nothing(), "the other hub may be about to link");
+    // A store that comes back empty may be a folder that is not mounted.
+    rig.delay = Some(5);
+    rig.run(30_000);
+    assert!(!rig.state.counts_nothing() && rig.state.withholds_answers() && rig.store.0.is_empty());
+    assert!(rig.state.may_have_missed_revocation_of(&[0; 32], 1));
+    assert!(!disk.history().has(rig.state.history().head()), "a gap is hidden");
+    rig
+}
+
+#[test]
+fn doubted_disks_count_with_one_hub_of_two_and_answer_once_the_other_or_the_vault_vouches() {
+    let mut before = running(2);
+    let disk = copy(&before.state);
+    // The vault then has a failed leader's last commands.
+    before.run(500);
+    let mut rig = counting_in_doubt(&disk);
+    let by_the_vault = [inherit(copy(&rig.state), &before.store), reboot(&rig.state, Some(&before.store))];
+    for state in by_the_vault {
+        assert!(!state.withholds_answers() && state.history().has(rig.state.history().head()));
+    }
+    rig.link(1, false);
+    rig.run(3000);
+    assert!(!rig.state.withholds_answers() && rig.state.vault() == Standing::Whole);
+    assert!(!rig.state.may_have_missed_revocation_of(&[0; 32], 1));
+}
+
+#[test]
+fn disks_that_have_counted_in_doubt_begin_an_epoch_if_the_other_hub_or_the_vault_shows_them_to_be_old() {
+    let mut before = running(2);
+    let image = copy(&before.state);
+    before.run(30_000);
+    let mut rig = counting_in_doubt(&image);
+    let file = rig.state.history().clone();
+    let by_the_vault = take_over(copy(&rig.state), Some(&before.store), |it| Heir::of(it).with_file(file.clone()));
+    rig.link(1, true);
+    for state in [by_the_vault, rig.state] {
+        assert!(state.awaits_an_operator() && !state.counts_nothing() && !state.doubts_its_disk());
+    }
+}
