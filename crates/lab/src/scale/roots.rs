@@ -120,7 +120,7 @@ impl Roots {
         (first..first + count).map(stream).collect()
     }
 
-    /// There are no answers until a hub has linked.
+    /// There are no answers until most hubs have linked.
     pub async fn await_founding(&self, patience: Duration) -> Result<()> {
         self.await_success(0, "/-/ready", patience).await
     }

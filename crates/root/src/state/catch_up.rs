@@ -117,7 +117,7 @@ impl State {
         self.is_catching_up()
             || self.awaits_an_operator()
             || self.is_resuming()
-            || self.awaits_a_first_hub()
+            
             || self.awaits_a_quorum() || self.doubts_its_disk()
     }
 

@@ -227,10 +227,6 @@ impl State {
         (0..self.hubs.len() as HubId).filter(|&hub| self.counts_as_a_hub(hub))
     }
 
-    pub(super) fn has_hubs_to_hear(&self) -> bool {
-        self.counted_hubs().next().is_some()
-    }
-
     fn have_most_hubs_shown(&self) -> bool {
         let hubs = || self.counted_hubs();
         let is_judging = hubs().any(|hub| self.restore.heads.get(&hub).is_some_and(|it| it.1));

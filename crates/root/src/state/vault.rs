@@ -178,7 +178,7 @@ impl State {
         self.founding_parts.clear();
         let VaultRecord { standing, writer, .. } = self.vault;
         if self.restore.origin == Origin::Founding && self.ticks == 0 {
-            self.vault.vouching.note_founding();
+            self.vault.quorum.note_founding();
         }
         let is_new = standing == Standing::Unread || writer.0 == 0;
         self.vault.writer = (group.filter(|_| is_new).map_or(writer.0, |it| it.max(writer.0 + 1)), writer.1 + 1);

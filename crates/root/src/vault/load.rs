@@ -189,7 +189,7 @@ impl Heir {
             self.file.head().first != first
                 && begun_at(&self.file).is_some_and(|at| Some(at) < begun_at(state.history()))
         };
-        let is_in_question = state.awaits_a_first_hub() || state.awaits_an_operator() || state.bars_changes();
+        let is_in_question = state.doubts_its_founding() || state.awaits_an_operator() || state.bars_changes();
         is_in_question && (self.standing.is_some() && self.network != first || has_earlier_file())
     }
 

@@ -168,8 +168,9 @@ fn so_does_a_hub_that_is_not_in_the_fleet_but_only_once_for_each_history() {
 #[test]
 fn a_founding_is_an_epoch_once_a_hub_shows_an_earlier_one() {
     let ([_, lost], mut state) = (backup_and_lost(), after([founding(7)]));
+    state.apply(Command::Vault(VaultStep::Reign { group: None }));
     link(&mut state, 0, &History::default());
-    assert!(!state.withholds_answers());
+    assert!(state.withholds_answers(), "that hub may have lost its history too");
     link(&mut state, 1, lost.history());
     assert!(state.awaits_an_operator() && awaited(&state) == [("h1", true)]);
 }

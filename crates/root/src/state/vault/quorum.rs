@@ -10,6 +10,8 @@ use super::State;
 /// Why answers wait for hubs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Cause {
+    /// Over half of them, as for a vault that has been loaded. Nothing else speaks for the network being new.
+    Founding,
     /// Half of them will do, since the disks speak for themselves too. So one of two may be down.
     Reboot,
 }
@@ -21,7 +23,18 @@ pub(super) struct Quorum {
     has_yet_to_ask: bool,
 }
 
+impl Quorum {
+    pub fn note_founding(&mut self) {
+        self.awaited_for = Some(Cause::Founding);
+    }
+}
+
 impl State {
+    /// Whether the network has been founded, and too few hubs have said that it had not been before.
+    pub(crate) fn doubts_its_founding(&self) -> bool {
+        self.vault.quorum.awaited_for == Some(Cause::Founding)
+    }
+
     pub(in crate::state) fn note_reboot(&mut self) {
         self.vault.quorum.has_yet_to_ask = true;
     }
@@ -43,6 +56,7 @@ impl State {
         let Some(cause) = self.vault.quorum.awaited_for else { return };
         let (unheard, all) = (self.unheard_hubs().count(), self.counted_hubs().count());
         let is_met = match cause {
+            Cause::Founding => 2 * unheard < all || all == 0,
             Cause::Reboot => 2 * unheard <= all,
         };
         self.vault.quorum.awaited_for.take_if(|_| is_met);
@@ -54,9 +68,10 @@ impl State {
 
     /// For an operator.
     pub fn why_a_quorum_is_awaited(&self) -> Option<&'static str> {
-        self.awaits_a_quorum().then_some(
-            "the roots have rebooted, and are waiting for half the hubs to show that their data is no old copy",
-        )
+        self.awaits_a_quorum().then_some(match self.doubts_its_founding() {
+            true => "the network has just been founded, and is waiting for over half the hubs to show that it is new",
+            false => "the roots have rebooted, and are waiting for half the hubs to show that their data is no old copy",
+        })
     }
 
     /// The names of those that have yet to vouch.

@@ -9,7 +9,7 @@
 //! | Disks that a whole vault agrees with, or that have no vault | [Half the hubs](super::quorum) | No answer is given |
 //! | Any other disks | The vault once it can be read, or over half the hubs | No token is taken. Nothing counts until a hub has vouched, and the others have had time to link |
 //! | The vault's state | Over half the hubs | Nothing counts, and only the tokens that the operator brought are taken |
-//! | A founding | Any hub | No answer is given |
+//! | A founding | [Over half the hubs](super::quorum) | No answer is given |
 //!
 //! What a hub was told is not signed, so it is believed only at that hub's first link.
 
@@ -42,8 +42,6 @@ enum Stage {
 enum Source {
     #[default]
     Own,
-    /// No hub has linked since.
-    Founding,
     /// With the tokens that the operator vouches for.
     Vault(BTreeSet<TokenHash>),
     /// One that may be an old copy, with where its log had got to.
@@ -58,17 +56,10 @@ pub(super) struct Vouching {
 }
 
 impl Vouching {
-    pub fn note_founding(&mut self) {
-        self.source = Source::Founding;
-    }
-
     /// It explains whatever any hub has been told.
     pub fn note_epoch(&mut self) {
         self.known_to.clear();
-        match &mut self.source {
-            Source::Founding => self.source = Source::Own,
-            _ => self.enter(Stage::Epoch),
-        }
+        self.enter(Stage::Epoch);
     }
 
     fn stage(&self) -> Option<Stage> {
@@ -194,11 +185,6 @@ impl State {
         }
     }
 
-    /// Whether the network has been founded, and no hub has yet said whether it had been before.
-    pub fn awaits_a_first_hub(&self) -> bool {
-        self.vault.vouching.source == Source::Founding && self.has_hubs_to_hear()
-    }
-
     /// What a hub may be told, once it has been asked.
     pub(crate) fn version_for(&self, hub: HubId) -> Option<u64> {
         (!self.is_resuming() && self.known_to(hub).is_none()).then_some(self.version)
@@ -219,18 +205,14 @@ impl State {
     }
 
     pub(in crate::state) fn note_vouched(&mut self, hub: HubId) {
-        let vouching = &mut self.vault.vouching;
-        vouching.known_to.remove(&hub);
-        if vouching.source == Source::Founding {
-            vouching.source = Source::Own;
-        }
+        self.vault.vouching.known_to.remove(&hub);
     }
 
     /// Whether one of so many `roots` must not take this token yet. A lone one that was restored with its file has missed no change.
     pub fn may_have_missed_revocation_of(&self, token: &TokenHash, roots: usize) -> bool {
         self.awaits_witnesses()
             && match &self.vault.vouching.source {
-                Source::Own | Source::Founding => roots > 1,
+                Source::Own => roots > 1,
                 Source::Vault(brought) => !brought.contains(token),
                 Source::Disk { .. } => true,
             }

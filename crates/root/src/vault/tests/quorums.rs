@@ -129,3 +129,18 @@ fn disks_that_have_counted_in_doubt_begin_an_epoch_if_the_other_hub_or_the_vault
         assert!(state.awaits_an_operator() && !state.counts_nothing() && !state.doubts_its_disk());
     }
 }
+
+#[test]
+fn a_founding_counts_at_once_and_answers_when_over_half_the_hubs_have_linked_or_the_rest_are_given_up() {
+    for (hubs, gives_up) in [(2, false), (3, false), (2, true)] {
+        let mut rig = Rig::new(founded_with(&["h", "i", "j"][..hubs], 1), Store::default(), 5);
+        rig.link(0, false);
+        rig.run(3000);
+        // A reboot asks for fewer hubs, and must not lower this.
+        let mut rig = rebooted(&rig.state, Some(&rig.store));
+        rig.link(0, false);
+        assert!(rig.state.withholds_answers() && !rig.state.counts_nothing() && !rig.state.bars_changes());
+        if gives_up { give_up(&mut rig, "i") } else { rig.link(1, false) }
+        assert!(!rig.state.withholds_answers(), "{hubs} {gives_up}");
+    }
+}

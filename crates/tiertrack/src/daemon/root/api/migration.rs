@@ -29,9 +29,6 @@ fn why_no_answer(state: &tiertrack_root::State) -> String {
     if let Some(why) = state.why_disks_are_doubted() {
         return why.to_owned();
     }
-    if state.awaits_a_first_hub() {
-        return "the network has just been founded, and no hub has linked yet to show that it is new".to_owned();
-    }
     if state.vault() == (Standing::Loaded { has_heard_hubs: true }) {
         return "the restored roots are writing their state to the vault".to_owned();
     }

@@ -107,7 +107,7 @@ fn a_mistaken_founding_gives_no_answer_and_yields_to_a_hubs_history() {
     network.empty_vault();
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     start_roots(&mut network);
-    await_refusal(&network, "no hub has linked yet");
+    await_refusal(&network, "has just been founded");
     await_vault(&network, "r1", "whole");
     ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
     await_refusal(&network, "--call-it-a-restore");
