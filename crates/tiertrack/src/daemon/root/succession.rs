@@ -2,6 +2,8 @@
 //! none, and begins a reign.
 
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -66,6 +68,8 @@ pub(super) struct Succession {
     pub vault: Option<Vault>,
     /// The operator vouches for this root's data.
     pub trusts_disk: bool,
+    /// The vault has just given a listing that settles a doubt, so it is worth waiting for.
+    pub has_word: Arc<AtomicBool>,
 }
 
 impl Succession {
@@ -113,6 +117,7 @@ impl Succession {
             && root.glance(State::is_founded).await;
         if may_lead {
             status.note_a_leader();
+            self.has_word.store(false, Ordering::Relaxed);
         }
         Ok(may_lead)
     }
@@ -128,7 +133,7 @@ impl Succession {
                     .read(move |state| state.doubted_place().is_some() && Heir::of(state).is_settled_by(&names))
                     .await
             {
-                return;
+                return self.has_word.store(true, Ordering::Relaxed);
             }
         }
         std::future::pending().await
@@ -150,8 +155,7 @@ impl Succession {
         if is_unproven {
             heir = heir.on_an_unproven_disk();
         }
-        // Nothing counts in a doubt, so a slow vault holds nothing up then.
-        let listed = match heir.needs_the_vault() || root.glance(State::doubts_its_disk).await && !is_unproven {
+        let listed = match heir.needs_the_vault() || self.has_word.load(Ordering::Relaxed) {
             true => vault.list().await,
             false => timeout(BRIEFLY, vault.list()).await.map_err(|late| late.to_string()).flatten(),
         };
