@@ -97,6 +97,28 @@ fn roots_on_new_machines_wait_for_a_folder_that_is_not_mounted() {
     assert_eq!(network.await_value("total", 0), Some(7.0));
 }
 
+/// The simulator relies on this, when it restores the roots twice in a row.
+#[test]
+fn a_restored_root_leaves_its_history_file_alone_until_it_has_read_the_vault() {
+    let mut network = Network::start();
+    let (vault, away, file) = (network.path("network/vault"), network.path("away"), network.node("r1").tls.join("history"));
+    await_vault(&network, "r1", "whole");
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    network.wipe("r1");
+    fs::rename(&vault, &away).unwrap();
+    let before = fs::read(&file).unwrap();
+    for _ in 0..2 {
+        network.wipe("r1");
+        restore(&network, &[]);
+        start_roots(&mut network);
+        await_refusal(&network, "vault is not a folder");
+        std::thread::sleep(Duration::from_secs(1));
+        assert!(fs::read(&file).unwrap() == before);
+    }
+    fs::rename(&away, &vault).unwrap();
+    network.await_snapshot("it answers, with no epoch", |_| true);
+}
+
 #[test]
 fn a_mistaken_founding_gives_no_answer_and_yields_to_a_hubs_history() {
     let mut network = Network::start();
