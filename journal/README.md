@@ -110,6 +110,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Upgrading a root's folder from 0.4.0](replaying-a-log-of-0.4.md)
 - [The vault](vault.md)
 - [Who vouches that a state is the newest](vouching.md)
+- [Hubs vouch at every start, and only answers wait for them](hubs-vouch-at-every-start.md)
 - [Epochs](epochs.md)
 - [Restored roots wait](restores-wait.md), which those two replace
 - [Histories that have parted are merged](merging-histories.md)

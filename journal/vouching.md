@@ -1,6 +1,6 @@
 # Who vouches that a state is the newest
 
-It adds to [the vault](vault.md).
+It adds to [the vault](vault.md). [A later entry](hubs-vouch-at-every-start.md) replaces whom a reboot and a founding ask.
 
 ## The problem
 
@@ -43,7 +43,7 @@ Only set-up makes a folder now, or roots whose own state shows that they never h
 - **A doubt outlasted the vault's return** in 3 of 20 runs of real processes under load. The dead leader had left a tail, so the vault was loaded, and that waits for most hubs. The tail now replaces the state and stays in doubt, which the same listing ends.
 - **A hub forgot the version at a reboot,** with the rest of a file that is dated by the monotonic clock. A second reader found it. Tests had only restarted the process.
 - **A mistaken founding spoiled the real vault** if that was put in its place, since a leader writes before its first listing. An outside test found it. A load now passes over a later group that claims to be whole and has no state there.
-- **The first hub is a trade-off, and no limit:** a second hub has the fact. It is [a known issue](../docs/known-issues/wrong/a-founding-believes-the-first-hub-to-link.md).
+- **The first hub is a trade-off, and no limit:** a second hub has the fact. It was a known issue.
 
 ## States that are saved
 
