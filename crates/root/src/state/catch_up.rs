@@ -117,8 +117,8 @@ impl State {
         self.is_catching_up()
             || self.awaits_an_operator()
             || self.is_resuming()
-            
-            || self.awaits_a_quorum() || self.doubts_its_disk()
+            || self.awaits_a_quorum()
+            || self.doubts_its_disk()
     }
 
     pub fn is_catching_up(&self) -> bool {

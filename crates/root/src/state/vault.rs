@@ -161,7 +161,8 @@ impl State {
 
     /// Whether nothing but the store itself keeps the vault from being whole.
     pub fn may_write_to_the_vault(&self) -> bool {
-        self.vault() != Standing::Loaded { has_heard_hubs: false } && !matches!(self.title_to_the_vault(), Title::Unproven | Title::Doubted)
+        self.vault() != Standing::Loaded { has_heard_hubs: false }
+            && !matches!(self.title_to_the_vault(), Title::Unproven | Title::Doubted)
     }
 
     pub(crate) fn title_to_the_vault(&self) -> Title {

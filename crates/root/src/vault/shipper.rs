@@ -364,7 +364,9 @@ impl<T> Shipper<T> {
     }
 
     fn survey_due_at(&self) -> Mono {
-        let may_write = self.mode != Mode::Off && self.standing != Standing::Loaded { has_heard_hubs: false } && self.title != Title::Doubted;
+        let may_write = self.mode != Mode::Off
+            && self.standing != Standing::Loaded { has_heard_hubs: false }
+            && self.title != Title::Doubted;
         // The next leader would take the same reign, if this one's had not been committed.
         if may_write && self.applied.writer() == self.writer { self.survey_at } else { Mono::NEVER }
     }

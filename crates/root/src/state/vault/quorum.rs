@@ -70,7 +70,9 @@ impl State {
     pub fn why_a_quorum_is_awaited(&self) -> Option<&'static str> {
         self.awaits_a_quorum().then_some(match self.doubts_its_founding() {
             true => "the network has just been founded, and is waiting for over half the hubs to show that it is new",
-            false => "the roots have rebooted, and are waiting for half the hubs to show that their data is no old copy",
+            false => {
+                "the roots have rebooted, and are waiting for half the hubs to show that their data is no old copy"
+            }
         })
     }
 

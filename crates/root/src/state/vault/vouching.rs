@@ -34,7 +34,9 @@ enum Stage {
     /// A node has shown that they are old.
     Old,
     /// Too few hubs have vouched, and no excursion may go unpaged for that. It ends with the wait for witnesses.
-    Counting { may_ask_the_vault: bool },
+    Counting {
+        may_ask_the_vault: bool,
+    },
     Epoch,
 }
 

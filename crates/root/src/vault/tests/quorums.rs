@@ -140,7 +140,11 @@ fn a_founding_counts_at_once_and_answers_when_over_half_the_hubs_have_linked_or_
         let mut rig = rebooted(&rig.state, Some(&rig.store));
         rig.link(0, false);
         assert!(rig.state.withholds_answers() && !rig.state.counts_nothing() && !rig.state.bars_changes());
-        if gives_up { give_up(&mut rig, "i") } else { rig.link(1, false) }
+        if gives_up {
+            give_up(&mut rig, "i")
+        } else {
+            rig.link(1, false)
+        }
         assert!(!rig.state.withholds_answers(), "{hubs} {gives_up}");
     }
 }

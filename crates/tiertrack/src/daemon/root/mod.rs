@@ -242,7 +242,8 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     let mut duties = JoinSet::new();
     duties.spawn_on(peers.serve(peer_port, root.clone()), consensus.handle());
     duties.spawn_on(hubs::send_heartbeats(root.clone(), shared_status.clone(), receive), consensus.handle());
-    let succession = Succession { founding, vault: vault.clone(), trusts_disk: args.trust_disk, has_word: Arc::default() };
+    let succession =
+        Succession { founding, vault: vault.clone(), trusts_disk: args.trust_disk, has_word: Arc::default() };
     let leadership = consensus
         .spawn(Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), succession }.run());
     let routes = api::router(root.clone(), registry).merge(super::page::router(false));

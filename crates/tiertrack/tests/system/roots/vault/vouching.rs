@@ -101,7 +101,8 @@ fn roots_on_new_machines_wait_for_a_folder_that_is_not_mounted() {
 #[test]
 fn a_restored_root_leaves_its_history_file_alone_until_it_has_read_the_vault() {
     let mut network = Network::start();
-    let (vault, away, file) = (network.path("network/vault"), network.path("away"), network.node("r1").tls.join("history"));
+    let (vault, away, file) =
+        (network.path("network/vault"), network.path("away"), network.node("r1").tls.join("history"));
     await_vault(&network, "r1", "whole");
     succeeded(network.cli("r1", &["backup", "saved"]));
     network.wipe("r1");
