@@ -37,6 +37,8 @@ No option was measured. Each was settled by a run that it gets wrong.
 
 A network whose hubs are set up one by one now gives up those that are missing, once. Its 503 and its alarm name them.
 
+A first try made roots wait that had only just been migrated, and a test of upgrades failed: those must answer with no hub. They now ask, and do not wait. So an image from between a migration and its first hub answers until one links.
+
 Roots that count in doubt write nothing to the vault, which may have all that they lack. A failed leader's last commands there are then a dead end.
 
 ## Two schedules that the simulator had lost

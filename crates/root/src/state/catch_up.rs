@@ -142,6 +142,7 @@ impl State {
     /// Gives up the wait, so that coverage moves back.
     pub(super) fn call_it_a_restore(&mut self, who: String, time: Time) -> Outcome {
         self.accept_epoch(who.clone(), time);
+        self.do_without_a_reboots_quorum();
         if self.is_catching_up() {
             let awaited = Vec::from_iter(self.depots_to_catch_up()).join(", ");
             let what = format!("called the migration a restore, without waiting for: {awaited}");

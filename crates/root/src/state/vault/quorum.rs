@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use tiertrack_query::HubId;
 
-use super::State;
+use super::{Origin, State};
 
 /// Why answers wait for hubs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +45,10 @@ impl State {
 
     pub(super) fn ask_hubs_after_a_reboot(&mut self) {
         self.vault.quorum.has_yet_to_ask = false;
-        self.vault.quorum.awaited_for.get_or_insert(Cause::Reboot);
+        // An upgrade answers at once, though its steps start the hubs last.
+        if self.restore.origin != Origin::Upgrade || !self.restore.shown.is_empty() {
+            self.vault.quorum.awaited_for.get_or_insert(Cause::Reboot);
+        }
         self.note_known_version();
         // A hub is asked as it links.
         (0..self.hubs.len() as HubId).for_each(|hub| self.unlink_all(hub));
@@ -60,6 +63,11 @@ impl State {
             Cause::Reboot => 2 * unheard <= all,
         };
         self.vault.quorum.awaited_for.take_if(|_| is_met);
+    }
+
+    /// An operator lets coverage go back.
+    pub(in crate::state) fn do_without_a_reboots_quorum(&mut self) {
+        self.vault.quorum.awaited_for.take_if(|it| *it == Cause::Reboot);
     }
 
     pub fn awaits_a_quorum(&self) -> bool {

@@ -106,10 +106,10 @@ fn doubted_disks_count_with_one_hub_of_two_and_answer_once_the_other_or_the_vaul
     // The vault then has a failed leader's last commands.
     before.run(500);
     let mut rig = counting_in_doubt(&disk);
-    let by_the_vault = [inherit(copy(&rig.state), &before.store), reboot(&rig.state, Some(&before.store))];
-    for state in by_the_vault {
-        assert!(!state.withholds_answers() && state.history().has(rig.state.history().head()));
-    }
+    let [by_the_vault, rebooted] = [inherit(copy(&rig.state), &before.store), reboot(&rig.state, Some(&before.store))];
+    // After another reboot, the vault is behind those disks, and cannot vouch for them.
+    assert!(!by_the_vault.withholds_answers() && rebooted.doubts_its_disk());
+    assert!([by_the_vault, rebooted].iter().all(|it| it.history().has(rig.state.history().head())));
     rig.link(1, false);
     rig.run(3000);
     assert!(!rig.state.withholds_answers() && rig.state.vault() == Standing::Whole);
