@@ -32,7 +32,8 @@ fn why_no_answer(state: &tiertrack_root::State) -> String {
     if state.vault() == (Standing::Loaded { has_heard_hubs: true }) {
         return "the restored roots are writing their state to the vault".to_owned();
     }
-    if let Some(why) = state.why_a_quorum_is_awaited().filter(|_| !state.is_resuming()) {
+    let has_a_longer_wait = state.is_resuming() || state.is_catching_up() || state.awaits_an_operator();
+    if let Some(why) = state.why_a_quorum_is_awaited().filter(|_| !has_a_longer_wait) {
         let hubs = first_few(state.unheard_hubs());
         return format!("{why}. Connect these, or do without them by `tiertrack catalog give-up`: {hubs}");
     }
