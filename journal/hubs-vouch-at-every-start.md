@@ -49,3 +49,5 @@ Three seeds had stopped failing after changes to the simulator alone. Someone wh
 |---|---|---|
 | 7400173, 7400179 | A lost leader's write lands after one load and before the next | **Yes,** so it is back. The roots were right: that command had no reply, and the first heirs had counted nothing, changed nothing and given no answer. Had they gone on, their own state or a gap would have come first. The judges had never been shown the command. They now see it on the lost roots' state, whose digest must be the vault's. The version of roots that give none out is no longer a floor for later ones |
 | 7300039 | A restored root rewrites its `history` before any leader has read the vault | **No.** `restore` only reads that file, and a root saves it after a read barrier, which fails until the vault is read. `a_restored_root_leaves_its_history_file_alone_until_it_has_read_the_vault` holds real processes to that. Without a vault the simulator still has the schedule |
+
+The plan of 7400179 misstates nothing under 24 timings, and in 5 of the 8 that were read the query is put at the second load. Under 2 a depot is stale 30 s after the second loss, as it was under 3 before. That was not traced, and is kept as an open plan.
