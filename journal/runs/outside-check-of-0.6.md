@@ -18,7 +18,7 @@ It also demands that a listed note is on its own sensor.
 
 ## Runs
 
-All are of test builds, on a machine with three times as much load as cores. The first five are of 179556e5.
+All are of test builds, most on a machine with three times as much load as cores. The first five are of 179556e5.
 
 | Seed | Faults | Broke |
 |---|---|---|
@@ -26,8 +26,11 @@ All are of test builds, on a machine with three times as much load as cores. The
 | 9102, 9103 | 150 s of all | `notes`: a fault of the product, below |
 | 9104 | 110 s of all but images, clones and backups. It is the stored record | Nothing |
 | 9105 | None | `progress`, 39 times: two depots were stale, one for 28 s, while they reported history under the least limit. It is [a known issue](../../docs/known-issues/stuck-or-late/a-shuffled-month-makes-its-depot-stale-under-the-least-limit.md). The lab's checker has an excuse for an hour of readings, and this check has none |
+| 9102, 9103, with the fix of notes | 150 s of all | Nothing |
+| 9107 and 9106, likewise | 90 s of all | 9107 broke nothing. 9106 broke nothing |
+| 9102, 9106, 9107, in a first try with that fix | 150 s of all | No verdict. In each, a process died while it was paused by `SIGSTOP`, and those pauses overlapped. The shell that had started all three ended about then, which is the likely cause |
 
-Those verdicts are after two faults of the judges were mended, and the same records were judged again.
+The first five verdicts are after two faults of the judges were mended, and the same records were judged again.
 
 - **`bound` and `ask` broke up to 1,375 times in each run with a relabel.** The truth still carried `previous` across one, which [this release has ended](../bugs/a-token-sees-the-former-owners-last-value-through-previous.md) for a query that groups by that label. It now demands the new rule exactly.
 - The new judge of epochs did not count `GET /sources` among the answers.
@@ -59,4 +62,4 @@ A first test of the fix passed without it, and so did four more with a lost disk
 | Pages, after the roots' time steps back | Sound: the excursion had paged, or had truly lain within a maintenance. But any such change excused every excursion that ended later, for whatever it was owed afterwards | Only one that this very change made seem owed a page. Both kept plans pass under 24 timings |
 | A holder has 30 s to come within reach | Those are counted when the depot asks, and it then waits 15 s more. So a holder had 45 s, where the contract gives 30 | Not changed yet. With 15 s at the asking, 200 seeds pass, but none of those needed the excuse at all |
 
-Seeds 7700000 to 7700199 were run with all three. One was late, and none failed these judges.
+Seeds 7700000 to 7700199 were run with all three. So were 150 more, with the fix of notes, of which one needed that excuse. Three were late, as they are without these changes, and none failed these judges.
