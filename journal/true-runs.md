@@ -90,7 +90,8 @@ Plan 1381 passed under 300 timings, and under 400 more with its steps moved by u
 A depot's list that is made afresh keeps an excursion whose id the roots gave. The first run that was found again took that one, however much later it was, since an open run overlaps all that follows.
 The ids were then out of order, so the end of the next run did not find it, and the siren sounded for good. A kept excursion now goes only to a run that has reached its start. Only a unit test fails without that.
 
-Seed 3000325 passes on 0.5.0 too, so it could not be traced.
+Seed 3000325 passes on 0.5.0 too, but fails at 8d167962, which drew it, and its cause was still in the code. A preview took its start from a look back that had begun before its rule was put, and so later than the rule's `since`.
+The runs in between were not listed until it searched by itself. It now takes that start only from one that has all its rules, or begins no later. The seed passes at that commit with the second of those conditions, and a unit test pins it.
 
 ### An owed recheck
 

@@ -53,7 +53,12 @@ impl Preview {
     ) -> io::Result<Vec<ExcursionEvent>> {
         // What follows a gap is told while that is being fetched. It then starts again where the look back does.
         let gap_end = log.gaps().iter().filter(|gap| gap.after < to).map(|gap| gap.to).max();
-        let search = self.search.as_ref().or(look_back.map(|it| &it.run_search));
+        // A look back that began before one of these rules was put may start after that rule does.
+        let serves = |search: &&RunSearch| {
+            let has = |rule| search.finder.monitors.iter().any(|it| it.rule == rule);
+            search.finder.time <= self.start || self.finder.monitors.iter().all(|it| has(it.rule))
+        };
+        let search = self.search.as_ref().or(look_back.map(|it| &it.run_search).filter(serves));
         let search = search.filter(|it| gap_end <= Some(it.finder.time));
         let start = search.map(|it| it.finder.time).or(gap_end.filter(|&end| end > self.finder.time));
         if let Some(start) = start.filter(|&start| start != self.start) {
@@ -92,5 +97,37 @@ impl ExcursionFinder {
                 None => Some(earlier.into()),
             };
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{MemoryLog, Monitor, Predicate, Reading, RuleTerms, Sensor, Stage};
+
+    #[test]
+    fn a_look_back_that_lacks_its_rule_does_not_move_its_start() {
+        let mut log = MemoryLog::new();
+        for time in [2000, 9000] {
+            log.append(time, 1, &[Reading { sensor: 0, time, value: 1 }]).unwrap();
+        }
+        let monitor = Monitor {
+            rule: 0,
+            terms: RuleTerms { held_for: 5000, born: 2, since: Some(1000), ..RuleTerms::default() },
+            predicate: Predicate::constant(true),
+            is_periodic: false,
+            uploads_every: None,
+            sensors: vec![0],
+            period_changes: Vec::new(),
+            former_waits: Vec::new(),
+        };
+        let layout = |monitors| Layout::new(vec![Sensor::default()].into(), Vec::new(), Vec::new(), monitors);
+        let earlier = Arc::new(layout(Vec::new()));
+        let present = Evaluator::at(&log, earlier.clone(), Floor::NONE, 5000).unwrap();
+        let look_back = LookBack::new(&log, &present, &earlier, 0).unwrap();
+        let events = Preview::new(&present, &layout(vec![monitor]), 0).advance(&log, Some(&look_back), 10_000).unwrap();
+        assert_eq!(Vec::from_iter(events.iter().map(|it| it.stage)), [Stage::Confirmed(2000)]);
     }
 }
