@@ -51,3 +51,8 @@ Three seeds had stopped failing after changes to the simulator alone. Someone wh
 | 7300039 | A restored root rewrites its `history` before any leader has read the vault | **No.** `restore` only reads that file, and a root saves it after a read barrier, which fails until the vault is read. `a_restored_root_leaves_its_history_file_alone_until_it_has_read_the_vault` holds real processes to that. Without a vault the simulator still has the schedule |
 
 The plan of 7400179 misstates nothing under 24 timings, and in 5 of the 8 that were read the query is put at the second load. Under 2 a depot is stale 30 s after the second loss, as it was under 3 before. That was not traced, and is kept as an open plan.
+
+## A second reading
+
+Someone who wrote none of this agreed with the limit. The roots and every hub in reach have the same bytes in both runs, so only a hub that is away can tell, and waiting for all of those would break promise 6 whenever one is dead.
+It is the terms' one silent epoch, met by another way. They also agreed that a `version` which is never given out sets no floor for the judge, since promise 3 is about what a client can read.
