@@ -1,6 +1,6 @@
 # Journal
 
-This is why tiertrack is built as it is. Each entry is one decision. It opens with the problem, the choice and what
+This is why tiertrack is built as it is. Each entry is one decision. It opens with whether it still stands, then has the problem, the choice and what
 decided it, and goes on to the options that lost and the guesses that were wrong. Figures are from the commit at which
 they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 [ARCHITECTURE.md](../ARCHITECTURE.md) describes the system as it is now, and [the terms](#terms) are explained below.
@@ -202,7 +202,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 
 ## Bugs
 
-[bugs/](bugs/README.md) has one entry for each bug that was found in a release. Where one disagrees with an entry above, it is the newer.
+[bugs/](bugs/README.md) has one entry for each bug that was found in a release, [listed by decision](bugs/by-decision.md). Where one disagrees with an entry above, it is the newer.
 
 ## Replaced
 

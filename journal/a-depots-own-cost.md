@@ -1,5 +1,7 @@
 # A depot's own cost
 
+**Status.** It stands.
+
 **Problem.** In [the national rig](national-rig.md), copies of the evaluator were 343 MB of a hub's 748. A depot keeps one for each report that the root has yet to confirm.
 Each report also evaluated every member of every measure over `latest`, though few sensors had read.
 

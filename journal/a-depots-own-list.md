@@ -1,5 +1,7 @@
 # A depot's own list, notes and siren
 
+**Status.** It stands, as amended by [notes in the log](notes-in-the-log.md). [Bugs since](bugs/by-decision.md#a-depots-own-list).
+
 **The problem.** A refrigerator stood at 25 °C while its uplink was down, and the people beside it could not know. The depot found the excursion, but only as events for a report that was not being made.
 Its list must have the roots' ids, so that a note made beside the unit lands on the right record.
 

@@ -1,5 +1,7 @@
 # A large hub staggers its welcomes, and keeps its sums
 
+**Status.** It stands.
+
 **Problem.** [The national fleet](runs/national.md) did not finish starting on 32 cores, and at half its size two edits made 3,664 depots stale.
 
 ## The start

@@ -1,5 +1,7 @@
 # A maintenance waits for no upload
 
+**Status.** It stands.
+
 An outside test had a logger that was warm only within a maintenance. The upload that showed its end came 15 s after `to`, and it had paged by then. After a defrost the roots do wait for such an upload.
 
 | Option | If the unit had cooled | If it is still warm |

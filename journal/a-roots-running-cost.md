@@ -1,5 +1,7 @@
 # The root's cost follows what changed
 
+**Status.** It stands.
+
 **Problem.** A root with no reports cost nearly as much as one with them. Each tick passed over every depot three times, each adoption over every cell of every depot that stayed behind, and each
 held row copied every cursor. A hub of 3,000 depots is adopted in about 30 parts, and its quiet depots one at a time, so that was quadratic.
 

@@ -1,5 +1,7 @@
 # Three ways in which an alarm was missed, or never ended
 
+**Status.** It stands.
+
 Each had been weighed before, and left as a known issue.
 
 ## One limit hid the other

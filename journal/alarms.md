@@ -1,5 +1,7 @@
 # Missing data must not clear an alarm
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#alarms).
+
 **Problem.** A region has one warm unit, and so an alarm. Then one of its depots drops out, and the warm unit cools. The
 row reads 0, but nobody knows what the missing depot reads. In a snapshot that row looks like any other stale row, and
 alarming on all of those would raise every national query whenever one of 1,500 uplinks dropped. So something has to

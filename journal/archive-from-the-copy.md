@@ -1,5 +1,7 @@
 # Hubs archive from their own copy
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#archive-from-the-copy).
+
 **Problem.** Once reports carry their records, a depot that also sends each minute as a piece pays for every reading twice. And a piece
 could come only from the depot, so a lost disk took its last minute out of the archive although that had counted.
 

@@ -1,5 +1,7 @@
 # The archive keeps the log's order, without keeping the readings twice
 
+**Status.** It stands.
+
 **Problem.** The archive had readings by sensor and nothing else. A depot that rebuilds from it needs every record, in log order
 and under its mark, or it splices two forks together. Questions about the past need each reading's log time and fleet. And
 `record` has to stay quick for one sensor of a depot that has 20,000.

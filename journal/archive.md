@@ -1,5 +1,7 @@
 # A second copy of every reading
 
+**Status.** It stands, as amended by [archiving from the copy](archive-from-the-copy.md). [Bugs since](bugs/by-decision.md#archive).
+
 **Problem.** A depot's disk was the only copy of its readings. Tried as a new user would, replacing that disk lost a fridge's
 whole history and raised no alarm. An export needed a route to the depot, and went by log time, so a December that was
 uploaded late came out empty. Medicines need five years of records, off site.

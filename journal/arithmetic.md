@@ -1,5 +1,7 @@
 # Arithmetic and several aggregates need nothing new between nodes
 
+**Status.** It stands.
+
 **Problem.** Of fifteen questions that quality and finance really ask, ten were refused and three needed a trick. They wanted a limit plus a
 margin, a time-weighted mean, a daily log of minimum, maximum and mean, the mean kinetic temperature, and a count of depots.
 

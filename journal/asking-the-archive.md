@@ -1,5 +1,7 @@
 # Asking the archive costs little more than decoding it
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#asking-the-archive).
+
 **Problem.** `ask`, `rules test` and `export parquet` must see each reading once, in its sensor's order and with the labels that it was logged under. A
 hub's month is 3.9 billion readings, some late and some stored twice. The aims were twice the cost of decoding, and one depot's month in a second.
 

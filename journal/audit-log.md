@@ -1,5 +1,7 @@
 # An audit log with values and reasons
 
+**Status.** It stands.
+
 A trial of 0.5.0 by a model in the role of a user raised a vaccine fridge's limit from 8 to 12. The log said which sensor had been relabelled, with no old value, new value or reason.
 The options below were weighed on paper, and only the chosen ones were built.
 

@@ -1,5 +1,7 @@
 # Readings that arrive out of order
 
+**Status.** It was never built.
+
 [Late readings](late-readings.md) replaces this design, whose NULLs would miss door openings and seconds out of range.
 
 **Problem.** Each sensor's times must rise. But some loggers, such as Milesight's and Dragino's, resend what they missed

@@ -1,5 +1,7 @@
 # The catalog never goes back
 
+**Status.** It stands, as amended by [the vault](vault.md) and [epochs](epochs.md). [Bugs since](bugs/by-decision.md#catalog-history).
+
 **Problem.** A restore rewound the catalog, and then gave its versions and sensors' numbers out again. Depots kept every sensor's labels, matched them to the restored roots' list, and
 offered the rest. That was about 1,650 lines in five files, and over a dozen entries in this journal. Nine known issues were left, and a stolen key could make up sensors.
 

@@ -1,5 +1,7 @@
 # Ceilings: maxima by their distance from the top
 
+**Status.** It stands.
+
 **Problem.** The root [keeps each depot's maxima and minima apart](extremes.md), each as precisely as the answer. They were
 29 of the 57 bytes in a hub's report, and 59 of 179 in the hard workload, though few of them could be the answer.
 

@@ -1,5 +1,7 @@
 # Cellular links on one machine
 
+**Status.** It stands.
+
 **Problem.** Loopback delays and loses nothing, so it hides what cellular links do. A hub's crash took 0.55 s to recover
 from on loopback, and 2.4 s [on 50 machines](runs/many-machines.md). But fifty machines are too expensive for everyday
 work.

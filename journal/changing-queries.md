@@ -1,5 +1,7 @@
 # What a change of queries costs a depot
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#changing-queries).
+
 **Problem.** Two hours of `bench chaos` at 9682abd broke promise 6 (progress) 338 times, though half-hour runs passed.
 Each time, depots under a large hub were stale for up to 4.4 s. The cause was that every change of any query made all
 1,500 depots read up to an hour of their logs, at the same moment.

@@ -1,5 +1,7 @@
 # Charts and figures that claim no more than is known
 
+**Status.** It stands.
+
 A new user found three figures that looked true and were not.
 
 ## A row's last day

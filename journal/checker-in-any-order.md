@@ -1,5 +1,7 @@
 # How a black box can know when a reading counted
 
+**Status.** It stands.
+
 **Problem.** The lab's checker took a reading's log time from its receipt, and checked every count and row at its stated coverage. After a rebase or a move, a reading counts
 once, but later than its receipt said, or at another depot. The checker also had 200 lines that modelled floors, doubts and tallies, and so agreed with the product about what a lost disk loses.
 

@@ -1,5 +1,7 @@
 # A checker that shares nothing with the system
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#checker).
+
 **Problem.** The promises are about what clients see. A check that used the product's own types or aggregation would
 repeat the product's mistakes. The checker also has to cope with Coldway's size: 108 million readings in 30 minutes, and
 a stream of answers that carried 472 kB/s from each root when first measured.

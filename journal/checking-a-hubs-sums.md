@@ -1,5 +1,7 @@
 # Can the roots check a hub against its depots?
 
+**Status.** It stands.
+
 **Problem.** A hub adds up its depots' values, and passes on their cursors. So its key can change any answer that they feed. All figures here are arithmetic for Coldway, and none is measured:
 1,500 depots and 40 hubs report every 2 s, and 2% of raw volume is 19.2 kB/s.
 

@@ -1,5 +1,7 @@
 # Time, when any clock may be wrong
 
+**Status.** It stands, as amended by [the roots' time](network-time.md).
+
 **Problem.** Coverage and windows are stated in wall time, and a depot that has gone quiet must be shown as stale within
 10 s. Yet any clock may be an hour out or may step, and a report may be delayed for as long as a hub is paused.
 

@@ -1,5 +1,7 @@
 # Clones take turns
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#clones-take-turns).
+
 **Problem.** Two processes can run with one depot's key. The root [used to guess which was the original](replaced/copied-depots.md), and refused the other, because a change
 of hands was a reset that lost readings. Every guess had cases that it got wrong, and the refused process's readings never counted.
 

@@ -1,5 +1,7 @@
 # What a new link knows already
 
+**Status.** It stands.
+
 **Problem.** Under `bench chaos`, hubs were [throttled much of the time](replaced/pool.md), and most of all after a
 change of leader. The compression models of a new link started empty, although both ends had just agreed on nearly every
 value in a sync.

@@ -1,5 +1,7 @@
 # Compiling layouts quickly
 
+**Status.** It stands.
+
 **Problem.** The root compiled every depot's layout on each change to the queries or the fleet. At twenty times Coldway,
 that means testing 1.2 billion pairs of a sensor and a query.
 

@@ -1,5 +1,7 @@
 # Edits of queries and rules that cannot undo a colleague's
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#conditional-edits).
+
 **Problem.** Two people opened one query on the page. The first changed its SQL, and the second only its alarm. The second's `PUT` carried the
 whole text, so the old SQL came back with no message. For a windowed query that is a new answer, with no past.
 

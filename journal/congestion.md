@@ -1,5 +1,7 @@
 # No move for being late when everyone is
 
+**Status.** It stands.
+
 **Problem.** On starved machines, and after an outage of the whole country, the root moved depots that nothing could help, and the moves added to the load. Two cases in the simulator were listed as known issues.
 
 ## Starved hubs

@@ -1,5 +1,7 @@
 # A page that cannot look current when it is not
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#control-room-page).
+
 **Problem.** A stream of answers can end, can stop without ending (a paused root, or a black hole), or can keep arriving
 late (a slow link). Only the first raises an error in a browser, and the screen's own clock may be wrong.
 

@@ -1,5 +1,7 @@
 # Relabelling and moving sensors
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#correcting-a-fleet).
+
 **Problem.** A typo in a label could not be corrected, and a row that was left out of a file by mistake was gone for good.
 Windows had to stay exact on both sides of a change, even for a depot that was offline when it was made.
 

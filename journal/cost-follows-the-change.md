@@ -1,5 +1,7 @@
 # Making a change cost what it touches
 
+**Status.** It stands.
+
 **Problem.** Compiling cost sensors times queries. Every edit hashed each depot's sensors and compiled its rules again, and a change of fleet made the whole index anew.
 At 3.6 million sensors a new query took 2.5 s, and an edit of 1,000 sensors took 5 to 12 s in [the national rig](national-rig.md).
 

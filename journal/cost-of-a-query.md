@@ -1,5 +1,7 @@
 # What a query will cost
 
+**Status.** It stands.
+
 **Problem.** One query can cost a hundred times what another does, and its author learned which only after saving it.
 
 **Choice.** The root estimates from what it already has. A small model turns the query's shape into bytes: how many parts

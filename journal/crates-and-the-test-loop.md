@@ -1,5 +1,7 @@
 # A crate for each role, and where a seed's time goes
 
+**Status.** It stands.
+
 **Problem.** Depot, hub and root were one crate of 30,000 lines, and the simulator shared a crate with the benchmarks, which depend on the daemons. So any edit rebuilt nearly everything.
 The release build took 8 min 46 s on 32 cores, since each crate was one codegen unit.
 

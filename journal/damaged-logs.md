@@ -1,5 +1,7 @@
 # A log with damaged or trimmed readings
 
+**Status.** It stands, as amended by [rebases](rebase.md). [Bugs since](bugs/by-decision.md#damaged-logs).
+
 **Problem.** At each welcome a depot recomputes its values from its log. With one flipped bit in a covered segment, that
 failed at every attempt: the depot acknowledged readings and never reported again. The same happened when restored roots
 named a cursor that it had trimmed. Tests from outside found both, since the simulator neither damaged logs nor restored roots.

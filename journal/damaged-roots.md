@@ -1,5 +1,7 @@
 # A root whose bytes are wrong
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#damaged-roots).
+
 **Problem.** One flipped bit in a stopped root's log made it serve 0 as a settled answer whose truth was 123456.789. Of 68
 random flips, 22 made a root differ from the others, and nothing noticed. redb has checksums, but by default it
 checks them only when it repairs a file after a crash.

@@ -1,5 +1,7 @@
 # Choices that must come out the same when a request is sent again
 
+**Status.** Replaced. [Bugs since](bugs/by-decision.md#dating-before-intake).
+
 [Stamps in the log](stamps-in-the-log.md) have replaced the files that this describes.
 
 **Problem.** Three things cannot be decided from a message alone: which of two measurements under one tag is the sensor, the time of a changed value under a repeated `last_seen`, and the time of a reading

@@ -1,5 +1,7 @@
 # Defrosts
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#defrosts).
+
 **The problem.** A new user's month had 618 excursions, and 616 were defrosts. A longer `for` would hide real failures, and an auditor wants the defrosts listed.
 
 | Option | Against it |

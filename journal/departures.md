@@ -1,5 +1,7 @@
 # Taking one depot's values out of a sum
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#departures).
+
 **Problem.** The root has only the sum over a hub's depots. One that is retired, or must [break](holes.md), has to leave that sum. If its hub has failed and a neighbour is away, nobody knew its part.
 So a retirement [waited](replaced/retirement-waits-for-absent-depots.md), its last window [never settled](replaced/retired-depots-last-window.md), and a reset left a
 [remnant](replaced/reset-waits-for-absent-depots.md) that hubs and the root had to work around.

@@ -1,5 +1,7 @@
 # The depot daemon: clients cannot hold up reports
 
+**Status.** It stands.
+
 **Problem.** A depot should fit in 20 MB and report every 2 s. Yet it must take batches of 100,000 readings, stream
 exports and face clients that misbehave. On one thread, parsing or a walk through history would delay a report.
 

@@ -1,5 +1,7 @@
 # The depot's log: one sync a batch, and no index
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#depot-log).
+
 **Problem.** A depot's disk holds the only copy of its readings. The log must survive a power cut at any instruction,
 tell a torn write from damage, and stay small in memory and quick to open after 400 days.
 

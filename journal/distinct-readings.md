@@ -1,5 +1,7 @@
 # A judge that knows only the set of distinct readings
 
+**Status.** It stands.
+
 **Problem.** The simulator's truth followed the product. It modelled floors, doubts and resets, asked each depot what it counted, and excused what that lost. So it passed runs in which most back-filled readings
 never counted. The redesign of recovery needed a judge that was written from the contract, and that could not be bent to fit.
 

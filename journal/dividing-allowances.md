@@ -1,5 +1,7 @@
 # Dividing allowances
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#dividing-allowances).
+
 **Problem.** A query's bound is an allowance of error. It can be spent at depots or at hubs, and evenly or where the
 data moves. The choice decides the traffic, and a careless rebalancer can cause more traffic than it saves.
 

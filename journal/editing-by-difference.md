@@ -1,5 +1,7 @@
 # Editing a fleet by its difference
 
+**Status.** It stands.
+
 **Problem.** `fleet apply` sent the whole fleet, and at twenty times Coldway the roots refused that as too large. Nothing wrote the running fleet out, so an old folder silently undid whatever had been applied since.
 
 ## Who finds the difference

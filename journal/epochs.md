@@ -1,5 +1,7 @@
 # Epochs: a restore without a whole vault says so
 
+**Status.** It stands.
+
 It replaces [Restored roots wait](restores-wait.md), and the gathering and merging of histories that several entries in `bugs/` patched.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Excursions travel as events between cursors
 
+**Status.** It stands, as amended by [the true runs](true-runs.md). [Bugs since](bugs/by-decision.md#excursions).
+
 Since 0.6.0, late readings [correct excursions](true-runs.md), and no longer only widen them.
 
 **Problem.** Alarms were raised on rows, and failed the people that they were for. The page said "it was 1, with an alarm

@@ -1,5 +1,7 @@
 # Maxima over `latest`: merged at the hub, or kept per depot?
 
+**Status.** It stands.
+
 **Problem.** A sum can be subtracted when a depot leaves a dead hub's cohort, but a maximum cannot. If the depot that
 held the maximum leaves, the root knows only an upper limit for those that stay behind. Once the live values fall below
 that limit, the row is held for as long as any one depot stays away.

@@ -1,5 +1,7 @@
 # Fetching a log back
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#fetching).
+
 **The problem.** A depot whose disk does not fit the cursor must get what counted. Its name may stand for several logs. One log may be spread over its home, a fallback, their watchers and the archive,
 and none of them need hold all of it. The link may carry 2 kB/s, and the hub may die meanwhile.
 

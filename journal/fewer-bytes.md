@@ -1,5 +1,7 @@
 # Fewer bytes, and how many queries fit
 
+**Status.** It stands.
+
 **Problem.** The [hard workload](hard-workload.md) cost twice what the standard one did, and
 [moving allowances gained nothing](dividing-allowances.md). Every byte saved is room for recoveries and for more queries.
 

@@ -1,5 +1,7 @@
 # A new query's past rides on ordinary reports, with a hub's depots in step
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#filling-in-the-past).
+
 **Problem.** A new query began empty, though depots have the readings. Its past must come out of spare budget, make no depot stale, and survive
 every move and fault half done.
 

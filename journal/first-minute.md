@@ -1,5 +1,7 @@
 # What a start costs
 
+**Status.** It stands.
+
 **Problem.** Starting the network made two figures miss or nearly miss their targets. The worst minute of `thrash` was
 0.81 to 0.84% of raw volume, against a target of 0.8%. A calm depot's uplink was 119.2 to 119.8 B/s, against 120.
 

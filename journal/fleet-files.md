@@ -1,5 +1,7 @@
 # Fleet files as spreadsheets save them
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#fleet-files).
+
 **Problem.** The reader took one form of CSV, and took every field as written. Of 67 other ways to save one `sensors.csv`, 26 gave the same
 fleet, and of 50 ways to save a `depots.csv`, 14. Most of the rest got "the header is wrong". The worst were silent: `temperature ` took a
 refrigerator out of its rule, `period ` became a label, and `North` beside `north` made a hub that nobody runs.

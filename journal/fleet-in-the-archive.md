@@ -1,5 +1,7 @@
 # Which labels a report goes by
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#fleet-in-the-archive).
+
 **Problem.** `report` took labels from today's fleet folder. A relabel turned December's three hours out of range into "0 s", and put them in the new customer's report.
 
 ## What the archive keeps

@@ -1,5 +1,7 @@
 # A depot's memory is mostly code
 
+**Status.** It stands.
+
 **Problem.** `bench storm --hubs 40` at 54cde13 showed a depot at 20.9 MB, against a target of 20. `/proc/PID/smaps`
 showed that it had written to only 2 MB. The other 17 MB were pages of the program and of libc, 13 MB of them code. One
 program holds every role, and Linux maps the neighbours of each page that is touched. So a depot was charged for two

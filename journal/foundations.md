@@ -1,5 +1,7 @@
 # Foundations
 
+**Status.** It stands.
+
 **Problem.** Several choices had to be made before there was anything to measure, and everything else rests on them.
 
 **Choice.** Hubs keep nothing on disk. A row whose bound cannot be proved keeps its last value. Nodes report every 2 s

@@ -1,5 +1,7 @@
 # Founding a national fleet
 
+**Status.** It stands.
+
 **Problem.** 30,000 depots and 7 million sensors could not be founded. From 18 hubs a query had too many groups, and at about 4.7 million sensors the catalog outgrew one entry of the roots' log.
 Each refusal took two minutes. So we went through everything that grows with the fleet.
 

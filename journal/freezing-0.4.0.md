@@ -1,5 +1,7 @@
 # Freezing the formats of 0.4.0
 
+**Status.** It stands.
+
 **Problem.** `packaging/freeze` had last been run before hubs stored anything. Its recorders expected a lost disk to lose readings, copied a file that is gone, and left out the catalog's history.
 The tests of samples expected each to need a migration. The tracer of shapes stopped at the first sensor.
 

@@ -1,5 +1,7 @@
 # Proving that a depot is fresh after an election
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#freshness-after-an-election).
+
 **Problem.** The `failover` benchmark caught a new leader showing every depot as stale, though a depot may be shown so
 only from 6 s. Reports are stamped with the leader's monotonic clock, and we had assumed that nothing could be proved
 fresh once that leader was gone.

@@ -1,5 +1,7 @@
 # A root with a full disk
 
+**Status.** It stands.
+
 **Problem.** In a run [on many machines](runs/many-machines.md), a root exited when its disk filled, because openraft
 stops at any storage error. A lone root then showed nothing, not even why. It needed a person twice: to make room, and
 to start it.

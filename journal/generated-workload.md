@@ -1,5 +1,7 @@
 # The generated queries are all different, which makes them narrower
 
+**Status.** It stands.
+
 **Problem.** The traffic model behind the design drew 300 queries with repeats. The benchmark needs 300 different ones.
 
 **Choice.** The generator keeps the model's mix, bounds and draws, but draws again when the SQL is already taken.

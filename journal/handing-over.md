@@ -1,5 +1,7 @@
 # What a retired depot hands over
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#handing-over).
+
 **Problem.** Release 0.4.0 let a retired depot go at the next tick. Whatever it had not reported then never counted, and what it kept as pending had no owner.
 Five bugs came of that, two with no fault at all. Yet retiring is also how an operator says "stop waiting for this depot", and that must stay prompt.
 

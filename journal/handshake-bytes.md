@@ -1,5 +1,7 @@
 # What a connection costs
 
+**Status.** It stands.
+
 **Problem.** Handshakes count towards the 2% limit, which leaves a hub 28,800 bytes a minute. When the leading root
 died, all 40 hubs dialled at once, and some dialled twice. Depots pay for a handshake each time that a cellular link
 drops.

@@ -1,5 +1,7 @@
 # The hard workload: bounds set its cost, not the number of rows
 
+**Status.** It stands.
+
 **Problem.** The standard workload flattered the protocol. 1,000 queries cost hardly more than 300, because they share their
 cells, and a calm network used a fifth of its limit, so recoveries seldom met the limit. We wanted a plausible workload that
 costs 0.55 to 0.9% in steady calm at 523ac1b, fixed before the protocol changed.

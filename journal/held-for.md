@@ -1,5 +1,7 @@
 # `for` and `previous` are rebuilt from the log, not saved
 
+**Status.** It stands.
+
 **Problem.** A depot that moves must tell its new hub exactly what it had told the old one, at an old cursor, perhaps
 after a restart. So every value must be a pure function of the log. But "warm for 30 minutes" seems to need the start of
 the warm run, which may be a year back.

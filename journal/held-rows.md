@@ -1,5 +1,7 @@
 # Rows that were held for minutes
 
+**Status.** It stands.
+
 **Problem.** A half-hour run with power cuts (seed 73105) had a row 217 s behind one of its sources, and a two-hour run
 (seed 903511) had one 168 s behind. A held row set the worst recovery time.
 

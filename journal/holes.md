@@ -1,5 +1,7 @@
 # Covered log that nobody holds
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#holes).
+
 **Problem.** [A rebase](rebase.md) needs a copy, and every copy can be lost or out of reach. A depot with a path must be current within 30 s, so it cannot wait for ever. The 3,700 lines that rebases replaced all began as
 such a fallback, and grew by one guess at a time. So this one is to stay crude: a change may make holes rarer, and may not narrow their doubt.
 

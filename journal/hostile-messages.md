@@ -1,5 +1,7 @@
 # Messages from a stolen key
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#hostile-messages).
+
 **Problem.** A review found three ways in which one key did harm that revoking it did not undo. A depot could enter windows up to
 the year 10889 at every root. A hub could commit a lookup that took gigabytes at each replay. And a welcome could panic a depot, or
 save a floor under which it rejected every reading.

@@ -1,5 +1,7 @@
 # How a hub waits for its disk, and finds what it lacks
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#hub-copy).
+
 **The problem.** A report's records must be on a hub's disk, and on a second if one can be reached, before the root counts them. But no answer may depend on a disk,
 the hub's loop must not block, and nothing may look at every depot for each event. [The store](hub-store.md) is another entry.
 

@@ -1,5 +1,7 @@
 # A hub's store: our own files, or redb
 
+**Status.** It stands.
+
 **The problem.** Hubs must keep a week of their depots' records, keyed by mark. The largest hub has 3,000 depots and watches two others, so it takes
 about 23,000 records a second from 9,000 logs, in some 2,000 small writes a second. A report waits for its write, so syncs must be shared. The disk may be
 damaged or full, and a depot's key may be stolen. The roots already use redb, so that was the obvious candidate.

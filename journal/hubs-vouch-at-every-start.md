@@ -1,5 +1,7 @@
 # Hubs vouch at every start, and only answers wait for them
 
+**Status.** It stands.
+
 It replaces two rows of [vouching](vouching.md): whom a reboot asks, and whom a founding does.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Importing loggers' files
 
+**Status.** It stands.
+
 An outside test as a new user had all 21 layouts of loggers' files refused, and its own script then raised 63 alerts and claimed a sensor's series.
 We chose one reader that knows no vendor, refuses what it would have to guess, and checks the whole file before it hands out a reading.
 

@@ -1,5 +1,7 @@
 # Installing a depot's package early
 
+**Status.** It stands.
+
 **Problem.** No older wire version is spoken. A depot that is upgraded before its hub is stale until the hub is, and so is one that is upgraded after. That
 would need 1,500 packages to go out over cellular links in the same few minutes.
 

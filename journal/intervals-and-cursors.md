@@ -1,5 +1,7 @@
 # Send intervals, and name places in the log
 
+**Status.** It stands.
+
 **Problem.** Two promises pull against a traffic limit of 2% of the raw readings. Every answer must be within its bound
 over the data that it says it covers, and every logged reading must count exactly once, through any failure.
 

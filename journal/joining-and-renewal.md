@@ -1,5 +1,7 @@
 # Joining and renewal
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#joining-and-renewal).
+
 **Problem.** A depot took about twelve manual steps to enrol, and its private key was made elsewhere and copied in. Renewal
 meant copying 1,543 files a year to machines that may be behind NAT, and a fleet that was set up in one day expired in one.
 

@@ -1,5 +1,7 @@
 # Judging pages in the simulator
 
+**Status.** It stands.
+
 **Problem.** Which page is owed is a pure function, but its tests had one fridge and no network. No simulated world had a maintenance or an Alertmanager.
 
 | Option | For | Against |

@@ -1,5 +1,7 @@
 # Keeping a failing seed as a plan
 
+**Status.** It stands, as amended by [unpinned timings](unpinned-timing.md).
+
 **The problem.** About one new seed in a hundred fails. Any change of timing draws a seed anew, so its bug goes out of sight unfixed, and a test that expects it to fail breaks.
 
 **The choice.** A failing seed is shrunk, and its whole plan is saved as JSON. When it stops failing, the same plan is played under other timings until it fails again.

@@ -1,5 +1,7 @@
 # Keys in the log
 
+**Status.** Replaced. [Bugs since](bugs/by-decision.md#keys-in-the-log).
+
 [Stamps](stamps-in-the-log.md) have replaced this record and its reserved times, and done most of what is left. A key still goes where this says.
 
 **Problem.** An `Idempotency-Key` was in a file beside the log. A lost disk's readings came back from the hubs without it, so a repeat was dated anew and counted again. That hit the very gateway

@@ -1,5 +1,7 @@
 # Knowing that an alert has paged
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#knowing-that-an-alert-paged).
+
 **Problem.** An alert that is over is resolved once it is taken to have paged. That was inferred from time, and from Alertmanager's count of failed notifications. Reading
 Alertmanager's source suggested that a muted alert would pass for paged. We confirmed it against Alertmanager 0.25, with a webhook behind it: under a silence, and under
 a mute interval, a breach was resolved after 27 s and 29 s, and nobody was ever paged. An Alertmanager with a private authority could not be reached at all (`UnknownIssuer`).

@@ -1,5 +1,7 @@
 # Readings that come late
 
+**Status.** It stands, as amended by [the true runs](true-runs.md). [Bugs since](bugs/by-decision.md#late-readings).
+
 **Problem.** A logger that sent its live value and then its memory had the memory rejected, and with it the very excursion that it stored. With readings delivered late, newest first and shuffled, about 90% never counted.
 
 ## Windows

@@ -1,5 +1,7 @@
 # Judging every window, however late
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#late-windows).
+
 **Problem.** The judge looked only at the three windows on show, and only at complete ones. Seen from outside: a maximum of
 25 against a limit of 8 raised nothing if its depot was offline for two windows; one absent depot kept a region's mean from
 ever being judged; and a count `below` 1 rang for the hour before the network existed. One snapshot served all alarms, so at

@@ -1,5 +1,7 @@
 # How long a depot may count as fresh
 
+**Status.** It stands.
+
 **Problem.** A sensor that has been quiet for 10 s must be listed as silent, or else its depot must be shown as stale. A
 depot lists a sensor after 3 s, so the root first had to call every depot stale at 6.8 s. That left only 4.8 s after a
 beat in which to repair a fault. In `bench chaos --hubs 40` on a busy machine, two faults made depots stale for 0.4 and

@@ -1,5 +1,7 @@
 # One library for each job
 
+**Status.** It stands.
+
 **Problem.** The manifests showed two HTTP clients, three random generators, and two arithmetic coders of our own.
 
 **Choice.** We keep one HTTP client, `reqwest`, and one coder, which is ours. All three random generators stay.

@@ -1,5 +1,7 @@
 # Compressing sealed segments
 
+**Status.** It stands.
+
 **Problem.** 400 days of a 40-sensor depot are 1.4 billion readings, and the target is 2 bytes each. Noise of 0.1 °C,
 kept to 0.001, is 8.7 bits of entropy by itself. That leaves 7 bits for the time, the sensor, the batch and all waste.
 

@@ -1,5 +1,7 @@
 # Looking back without stopping
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#looking-back).
+
 **Problem.** A new rule reads back up to a day for the start of each run that is in progress, and a new query reads back for its `for`. The depot did that
 inside one step. With a day of 400 sensors it took no readings and sent no report for 15 s, went stale, and reached 554 MB.
 

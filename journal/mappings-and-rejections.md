@@ -1,5 +1,7 @@
 # Reading gateways' messages, and showing what was refused
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#mappings-and-rejections).
+
 **Problem.** Of twelve ordinary MQTT payloads, a depot accepted none. A publisher cannot be told that its message was
 rejected, and the only trace of that was a file at the depot.
 

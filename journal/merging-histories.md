@@ -1,5 +1,7 @@
 # Histories that have parted are merged
 
+**Status.** Replaced, by [the vault](vault.md) and [epochs](epochs.md). [Bugs since](bugs/by-decision.md#merging-histories).
+
 **Problem.** Notes, maintenance and revocations are entries in the catalog's one chain, and restored roots confirm them before they have heard every hub.
 Entered at once, they [took the place of an absent hub's changes](bugs/note-displaces-a-hubs-changes.md). Held back, they were [lost in a second restore](bugs/second-restore-during-the-wait.md).
 

@@ -1,5 +1,7 @@
 # Messages in the simulator
 
+**Status.** It stands.
+
 **Problem.** The simulator gave depots readings, so it never saw a message sent twice, kept or read by another mapping. Those bugs were found only on real processes, one at a time.
 
 **Decision.** [A scene](../crates/sim/src/cases/messages/mod.rs) wraps the simulated network, and adds devices, gateways, a model broker and each depot's real `Intake` on files in memory.

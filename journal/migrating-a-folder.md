@@ -1,5 +1,7 @@
 # Migrating a root's folder
 
+**Status.** It stands.
+
 **Problem.** 0.3.0 replayed 0.2.0's log with a flag on 70 lines, so that each command did what it had first done. Every later change of behaviour would have needed
 another. Without that, a folder holds only a snapshot, up to 4,000 entries old, and a young network has none. Three roots hold three different ones.
 

@@ -1,5 +1,7 @@
 # Moving a sensor between depots
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#moved-sensors).
+
 **Problem.** A reading is its sensor's name and its time, but a depot can search only its own log. A logger that dumped its memory at two depots counted twice, excursions and all, with no fault.
 Release 0.3.0 guessed in three places which depot a reading belonged to: a bound from the root, a file of the MQTT client's, and doubts in the archive's reader.
 Each guess lost or doubled readings at some timing. [docs/moves.md](../docs/moves.md) says what happens now.

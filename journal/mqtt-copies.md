@@ -1,5 +1,7 @@
 # Telling a broker's copies from messages
 
+**Status.** It stands, as amended by [stamps](stamps-in-the-log.md) and [twins](twins.md). [Bugs since](bugs/by-decision.md#mqtt-copies).
+
 **Problem.** A broker may send a message once for each filter that it matches, and one without a time then counts for each. Joining filters [hid most of it](bugs/mqtt-filters.md). It left filters that only `#` joins,
 and the round trip in which one filter takes over from another.
 

@@ -1,5 +1,7 @@
 # A rig for the national fleet
 
+**Status.** It stands.
+
 **Problem.** The [national fleet](national-workload.md) has 30,000 depots under 100 hubs. Work on speed needs to run it on one machine of 32 cores and 125 GB, and to know that what it times is the product.
 The older `scale` has no stores, no delays and no check of values. It runs hubs and their depots on the same threads, so its recoveries timed the lab.
 

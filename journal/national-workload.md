@@ -1,5 +1,7 @@
 # A workload for a national fleet
 
+**Status.** It stands.
+
 **Problem.** Both earlier workloads have even hubs, and sensors that all read each second, in order. The largest real fleets are wide, slow and uneven: 29,000 vaccine stores in India, and 7 million points in 4,600 stores of one grocer.
 Tuning against Coldway times 100 would find other limits than theirs.
 

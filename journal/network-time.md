@@ -1,5 +1,7 @@
 # Only the roots' clocks decide the time
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#network-time).
+
 **Problem.** Every depot's log follows the network's time and can never go back. Up to 0.3.0 the leader chose that time by [polls, votes and tie-breaks](replaced/votes-on-the-time.md)
 among roots, hubs and depots' logs, and each fix of that added a guess. The last one let a wrong date stand for good. We drove the old clock alone for six simulated hours, before and after that fix:
 

@@ -1,5 +1,7 @@
 # A depot's notes are in its log, and go up in bundles
 
+**Status.** It stands.
+
 This replaces the side file of [a depot's own list](a-depots-own-list.md), and closes [an unsent note that was lost with its disk](bugs/unsent-note-lost-with-its-disk.md).
 
 ## In the log

@@ -1,5 +1,7 @@
 # A note is judged once, and a defrost on one clock
 
+**Status.** It stands.
+
 This replaces what these leave open: [a slow unit's defrost](bugs/slow-units-defrost-pages.md), [a slow clock and the siren](bugs/slow-clock-and-the-siren.md),
 [a fast clock's note after a maintenance](bugs/fast-clocks-note-stops-the-escalation.md) and [after a defrost](bugs/fast-clocks-note-after-a-defrost-may-not-count.md),
 [a dropped maintenance](bugs/maintenance-that-a-page-rests-on-can-be-dropped.md), and [a repeated note](bugs/repeated-note-does-not-stop-an-early-escalation.md).

@@ -1,5 +1,7 @@
 # Every note on an excursion is kept
 
+**Status.** It stands, as amended by [notes that are judged once](notes-judged-once.md). [Bugs since](bugs/by-decision.md#notes-on-excursions).
+
 **Problem.** Two people acknowledged one excursion on the page, each with a note. The first was gone from the page, the list and the report, and
 neither was told. Only the audit log had it, which their role cannot read.
 

@@ -1,5 +1,7 @@
 # A root whose disk went back in time
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#old-disks).
+
 **Problem.** Raft assumes that a disk never forgets. A root that restarts on an empty disk can be given a new id, but an
 old copy keeps its id and looks valid. Suppose that an entry is on r1 and r2, r1 is down, and r2 is put back by a
 minute. Then r2 and r3 are a majority that elects a leader without the entry, and coverage moves backward.

@@ -1,5 +1,7 @@
 # One budget, kept at the root
 
+**Status.** It stands, as amended by [rations](rations.md). [Bugs since](bugs/by-decision.md#one-budget).
+
 [Rations](rations.md) have since replaced the spacing of grants.
 
 **Problem.** At 523ac1b each hub kept its own part of the traffic limit, and fourteen more mechanisms moved budget between the

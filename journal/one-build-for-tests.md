@@ -1,5 +1,7 @@
 # `./test` builds once, and waits once
 
+**Status.** It stands.
+
 **Problem.** `.ci/run` took 26 minutes on 32 cores, in stages that ran one after another. It compiled 19 of 20 crates twice, since tests turn on features that a plain build lacks.
 
 **What bounds it.** These are single runs on a machine with twice as much work as cores, so they are only a guide. The whole was not timed.

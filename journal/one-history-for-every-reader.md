@@ -1,5 +1,7 @@
 # One history for every reader
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#one-history-for-every-reader).
+
 ## The problem
 
 Five commands read the archive. In 0.4.0 they had three ideas of where a sensor had been and under which labels, and nine bugs came of the differences. Seven needed no fault.

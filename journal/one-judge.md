@@ -1,5 +1,7 @@
 # One judge of health: the root decides moves
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#one-judge).
+
 **Problem.** At 523ac1b each child guessed whether its parent was well, in eleven different ways, and moved on its own guess. A
 move needed a dial, a handshake and a lookup, after the failure. Twelve of the seventeen known limits came from that and from
 [the budget](one-budget.md). With 4 hubs and overlapping failures, recovery took 18 to 46 s.

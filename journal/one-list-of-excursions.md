@@ -1,5 +1,7 @@
 # One owner for the list of excursions
 
+**Status.** It stands.
+
 **The problem.** A depot and the roots each worked out the list from the log's events. But an id also depends on things that only the roots know: which preview of a look back reached them first,
 and under which version of a rule they first heard of a run. The depot guessed at those from three side tables. Ten of the simulator's kept plans showed a wrong guess, and its judge excused
 every cut excursion, every open run from before its rule, and all that had ended at a depot with any disk fault.

@@ -1,5 +1,7 @@
 # Only the release that wrote a log should replay it
 
+**Status.** It stands.
+
 **Problem.** To convert a folder of 0.4.0, release 0.5.0 applied that release's commands again, with a flag on some 40 lines to make each do what it had first done. Each later change to `State::apply` needs another such line, for good.
 And nothing showed when one was missing: the samples' logs had no restore in them.
 

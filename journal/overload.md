@@ -1,5 +1,7 @@
 # A busy root must not make work for itself
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#overload).
+
 **Problem.** At twenty times Coldway, a start in which all 30,000 depots arrived at once never finished. Half of them were
 stale and half were away from home, minutes later. The root was too busy to finish a move, so it gave the move up and made it again.
 

@@ -1,5 +1,7 @@
 # A recheck that is owed is in the cursor
 
+**Status.** It stands.
+
 It replaces the last sections of [Late readings give the true runs](true-runs.md#an-owed-recheck).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Readings that cannot be judged yet
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#pending-readings).
+
 **Problem.** A depot may be unable to tell whether a reading has counted, after [a move](moved-sensors.md) or with [a hole](holes.md), or whether it is ahead, while its clock is in doubt.
 It used to guess, answer 503, or put the reading in a spool that only MQTT had. Several of the [replaced](replaced) entries are about that spool.
 

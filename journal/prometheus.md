@@ -1,5 +1,7 @@
 # Against Prometheus federation
 
+**Status.** It stands.
+
 **Problem.** Without tiertrack, Coldway would run a Prometheus at each hub and federate them. We needed to know whether
 tiertrack is worth having instead.
 

@@ -1,5 +1,7 @@
 # Depots that report every few minutes
 
+**Status.** It stands.
+
 **Problem.** A clinic with ten slow sensors logs 0.2 MB a month, and paid for 280 MB or more. Nearly all of that was a report every
 2 s, its answer, and two standby links. `stale_after` lets such a depot go uncovered for up to 15 minutes. The target was 10 MB a month
 at 5 minutes, with an excursion still listed within 5 s, and no other depot held up.

@@ -1,5 +1,7 @@
 # Making the protocol readable
 
+**Status.** It stands.
+
 **Problem.** A reviewer who was new to the code could not place a timeout or say who owned a field. The root was 24 files in
 one folder, which wrote each other's fields. Every kind of time was an `i64`, three different constants were called
 `PATIENCE`, five structs were called `Link`, and many names were private metaphors.

@@ -1,5 +1,7 @@
 # Reading old formats by recorded shapes
 
+**Status.** It stands.
+
 **Problem.** Every stored type was about to change many times, and all that 0.1.0, 0.2.0 and 0.3.0 stored had to open after each change.
 postcard writes no names. 0.3.0 read 0.2.0 with a thread-local boolean and an attribute on each added field, on 134 lines in 26 files. That
 can express neither a third format nor a dropped field.

@@ -1,5 +1,7 @@
 # One path for every disk that does not fit
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#rebase).
+
 **Problem.** A lost disk, an old image, a clone, damage and a backup each left nobody knowing which readings had counted. [Floors and settlements](replaced/lost-disks.md) guessed, and each fix added a guess.
 Hubs now keep [a copy](hub-copy.md), so the depot can fetch the facts. The guesses were deleted first, in a change that took a net 3,000 lines out.
 

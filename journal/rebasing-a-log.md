@@ -1,5 +1,7 @@
 # A log that can change its line
 
+**Status.** It stands.
+
 **Problem.** The log was a row of numbered segments that grew at one end and was trimmed at the other. [A depot in doubt](records.md) must now cut it back, jump to a checkpoint from a hub, put fetched
 records into the middle, and lose nothing if the power fails at any step. Recovery also renumbered the batches after damage in the last segment, so one mark could name two prefixes, and hubs key their copies by mark.
 

@@ -1,5 +1,7 @@
 # One form for a depot's records, on disk and on the link
 
+**Status.** It stands.
+
 **Problem.** When a depot's disk is lost, old, cloned or damaged, nobody knows which readings have counted, and about 3,700 lines guess. The cure is for hubs to keep a copy of
 the log, and for a depot in doubt to fetch what counted. That needs a log that holds all that values depend on, a name for each of its prefixes, and a cheap way to send it.
 [The format](../docs/formats/records.md) has the result. This entry has the reasons, and then the design of what is not built yet.

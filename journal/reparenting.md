@@ -1,5 +1,7 @@
 # Moving depots between hubs
 
+**Status.** It stands.
+
 **Problem.** The root holds only the *sum* over a hub's depots. When the hub dies, its depots move to another, and its
 last report may or may not have arrived. They must not count twice, and recovery time is the figure that matters most.
 

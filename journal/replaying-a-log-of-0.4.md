@@ -1,5 +1,7 @@
 # Upgrading a root's folder from 0.4.0
 
+**Status.** It stands.
+
 **The problem.** Fixes need new fields in the roots' state, so its format rises, and a root's folder must be converted. It holds a snapshot and up to 4,000 entries after it.
 
 **The choice.** Every entry is applied again, reports included, and the roots then wait for any depot that a report claimed to be further.

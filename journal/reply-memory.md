@@ -1,5 +1,7 @@
 # What readers can make a root hold
 
+**Status.** It stands.
+
 **Problem.** Six streams of a week's history, read slowly with a `view` token, grew a root to 3 GB. Each held two million rows
 and their JSON. The same was open for every large reply: 1,024 connections may each stall on a different one.
 

@@ -1,5 +1,7 @@
 # Restored roots wait
 
+**Status.** Replaced. [Bugs since](bugs/by-decision.md#restores-wait).
+
 [The vault](vault.md) and [epochs](epochs.md) have replaced this.
 
 **The problem.** Restored roots answered, and took reports, while the catalog was still rolling forward. So a reading could count twice or under other labels, coverage went back unasked,

@@ -1,5 +1,7 @@
 # The stages of a retirement
 
+**Status.** It stands.
+
 **The problem.** Nine of 100 failing plans had a retired depot that returned or was waited for, and one known issue had its old values return to `latest`.
 The roots kept a retirement as `released`, `is_shut` and `last_values`, beside the catalog's `retired_at`. "Released" meant three things: in no cohort, out of `sources`, and waited for by no row.
 So a depot that was let go, and turned up to hand over, became a source again in every sense.

@@ -1,5 +1,7 @@
 # Revoking a parent
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#revoked-parents).
+
 **Problem.** Only parents checked revocations. A thief with a revoked root's key and address could still direct hubs,
 and one with a hub's key could still hand tokens to depots.
 

@@ -1,5 +1,7 @@
 # Rewriting a log that an earlier release had reset
 
+**Status.** It stands.
+
 **Problem.** Up to 0.3.0, a log kept readings that did not count, and its note said which. Now a log is just what counted.
 
 | Option | Why not |

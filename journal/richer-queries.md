@@ -1,5 +1,7 @@
 # Rankings, percentiles and sliding rows are made from ordinary cells
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#richer-queries).
+
 **Problem.** We tried the system as a new user would. It refused the ten warmest freezers, the 95th percentile of vaccine
 temperatures, the time out of range in the last 24 hours, the share of units out of range, and each unit against its own
 limit. Each had to keep every promise through moves, outages and late readings, and add at most 0.05 points of share.

@@ -1,5 +1,7 @@
 # The root at scale: less work under its lock
 
+**Status.** It stands.
+
 **Problem.** The root had only ever met Coldway. The aim is twenty times that, with 1,000 queries, a lag p99 within 3 s,
 and recovery within 1.5 times Coldway's. At five times the size, it fell far behind.
 

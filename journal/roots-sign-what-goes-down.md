@@ -1,5 +1,7 @@
 # The roots sign what goes down
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#roots-sign-what-goes-down).
+
 **The problem.** A depot took its hub's word for its config, the time and operators' orders. So [any one hub's key](bugs/hub-forges-what-goes-down.md) gave every linked depot's API, and harm that outlasted its revocation.
 Signatures are 64 bytes, where a heartbeat takes about five, and all that reaches the roots must stay within 2% of the readings.
 

@@ -1,5 +1,7 @@
 # A rule starts at the root's cursor, and ends where the depot hears
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#rule-times).
+
 **Problem.** An operator puts or deletes a rule at some moment, and each depot must find that moment in its log. But a log's times come from a clock that may have been wrong at any boot in an outage.
 Up to 0.3.0 the root [estimated each log's lead](replaced/rule-change-at-fast-clock.md), depots [offered their starts](replaced/log-leaps-past-a-rules-end.md), and the root guessed at which of them the log had leapt.
 Five known issues were left. In two an excursion was never listed, and one was marked "no fix is possible". About one seed in 5,000 still ended a rule wrongly.

@@ -1,5 +1,7 @@
 # Two excursions over the same hours
 
+**Status.** It stands.
+
 **Seen from outside.** One warm stretch had two uncut excursions, after a hole's log turned up, and after a sensor moved away and back. The promise is at most one for each true run.
 
 **What it was.** In both recordings the second excursion is made only of readings that were logged after a break or after the return. Each of those begins a new stay, a reading counts in the stay that it is logged in,

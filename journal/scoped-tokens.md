@@ -1,5 +1,7 @@
 # A token for one customer
 
+**Status.** It stands, as amended by [tokens of staff](tokens-of-staff.md). [Bugs since](bugs/by-decision.md#scoped-tokens).
+
 **The problem.** A firm that stores goods for others could give a customer only a token that saw everyone's. The API has some forty routes, and gains more in each release.
 
 | Option | Against it |

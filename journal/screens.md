@@ -1,5 +1,7 @@
 # What a screen costs in a large fleet
 
+**Status.** It stands.
+
 **Problem.** The national fleet has 200 streams of a few queries, and 5,000 views of one depot. One query's answer was 4.8 MB at 30,000 depots, nearly all of it `sources`.
 Reading the code showed more:
 

@@ -1,5 +1,7 @@
 # Finding a reading by its own time
 
+**Status.** It stands.
+
 **Problem.** Intake must tell a duplicate from a conflict, and find both neighbours of a [late reading](late-readings.md). The old search rested on each sensor's times rising along the log, so checkpoints named the one segment
 that could hold a reading. A late one can be in any later segment. Decoding a segment takes about 20 ms, and a month has some 1,000.
 

@@ -1,5 +1,7 @@
 # What a simulated seed costs
 
+**Status.** It stands.
+
 **The problem.** A seed once cost 0.05 core-seconds, 0.66 at f9d8a73c, and now nearly 2 in the profile that tests use. A release is to be tried on 50,000 new ones.
 
 ## Why

@@ -1,5 +1,7 @@
 # Serving answers to many screens
 
+**Status.** It stands.
+
 **Problem.** 200 screens each want 6,500 rows kept current. None may see anything older than a root has already served,
 and one that stops reading must cost the others nothing.
 

@@ -1,5 +1,7 @@
 # Depots sign what hubs keep
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#signed-copies).
+
 **Problem.** A rebuilt depot believed whatever a hub gave it. A copy is cut anywhere: by log time, by the bytes that a link takes, into blocks, and by expiry. It is read backward, from several holders.
 A signature over a report is of no use once half of that report is gone, and a true reading that cannot be checked is as good as lost.
 

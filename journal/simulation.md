@@ -1,5 +1,7 @@
 # A simulation that tries to break the promises
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#simulation).
+
 **Problem.** The state machines were written whole before any of them had run. Their worst bugs need two or three faults
 within a second of each other. Real processes would take days to meet such a case, and could not then repeat it.
 

@@ -1,5 +1,7 @@
 # Elections that never ended on a slow disk
 
+**Status.** It stands.
+
 **Problem.** Election timeouts of 250 to 450 ms give a new leader in under a second. But an election takes four syncs in
 a row, because each side saves its vote and then the committed vote. On a slow disk, every election timed out before it
 could finish.

@@ -1,5 +1,7 @@
 # A store's small backlog is an ordinary report
 
+**Status.** It stands.
+
 It amends [the staging of backlogs](staging-backlogs.md).
 
 **Problem.** A report with over 600 entries that were an hour late was a backlog, and a depot earned two more a second. That suits Coldway's 40 sensors. In the national fleet a store has 1,200, and one logger's memory gives it up to 3,000 entries.

@@ -1,5 +1,7 @@
 # Small causes of lost and misstated readings
 
+**Status.** It stands.
+
 Each of these was a known issue of 0.5.0, or a failing plan with no known cause. This replaces what their entries in [bugs/](bugs/README.md) left open.
 
 ## One holder's late answer stood for all (5012100)

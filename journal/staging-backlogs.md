@@ -1,5 +1,7 @@
 # One depot's backlog is staged at the root
 
+**Status.** It stands, as amended by [small backlogs](small-backlogs.md). [Bugs since](bugs/by-decision.md#staging-backlogs).
+
 **Problem.** A batch has one log time, so all of its entries must count with one cursor. At 523ac1b that made it one report. One
 request with 240,000 old readings stalled its hub for minutes. Its depots then moved, the culprit with them, and stalled the next.
 

@@ -1,5 +1,7 @@
 # Stamps in the log
 
+**Status.** It stands.
+
 **Problem.** A reading is its sensor and its time. Where the depot gives the time, a repeat is known only by its message. Release 0.5.0 remembered that in four ways: keys in the log, and frames, changed values and
 redeliveries in files beside it. No hub copied those files and no parcel carried them, so each lost disk, move and outage had its own bug. All of it lived in the daemon, out of the simulator's reach.
 

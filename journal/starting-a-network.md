@@ -1,5 +1,7 @@
 # Starting 1,541 processes, and getting the same ports back
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#starting-a-network).
+
 **Problem.** A node's command must work again after the node is killed, while other networks start and stop on the same
 machine. Asking the kernel for a free port fails in two ways: the port is in the range that is lent to outgoing
 connections, and nothing reserves it while the node is down.

@@ -1,5 +1,7 @@
 # Connection caps that strangers cannot turn against us
 
+**Status.** It stands.
+
 **Problem.** Every port needs a cap on connections, or memory has no bound. But the usual cap, a semaphore in front of
 `accept`, is itself a way to attack: whoever opens that many connections and says nothing owns the port.
 

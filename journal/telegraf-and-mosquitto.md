@@ -1,5 +1,7 @@
 # What Telegraf and Mosquitto really do
 
+**Status.** It stands.
+
 **Problem.** A review of both sides' code found assumptions that nobody had tested. Neither Debian nor conda-forge packages Telegraf, so its part was confirmed in its source
 (`plugins/outputs/influxdb*`), and is tested with requests written by hand. Mosquitto 2.0.11 was run.
 

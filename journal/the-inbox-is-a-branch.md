@@ -1,5 +1,7 @@
 # The inbox is a branch
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#the-inbox-is-a-branch).
+
 **Problem.** A depot that is cut off keeps the messages of sensors that it does not know. It then heard only the newest fleet, and guessed the rest: which mapping had been in force, and which of several stays a message
 belonged to. Each review found another history that it got wrong, and two fixes were undone.
 

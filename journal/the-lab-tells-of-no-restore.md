@@ -1,5 +1,7 @@
 # The lab tells its checker of no restore, and waits for nothing that its own faults hold up
 
+**Status.** It stands.
+
 **Problem.** [Two harsh runs](bugs/checker-cut-a-depots-truth.md#the-88-readings-of-d0168-are-not-explained) were never judged. The injector takes its steps one after another, so when a step waited for something
 that a wrong clock held up, the step that would have put the clock right waited too. And the checker still let answers go back at a restore, which a whole vault forbids.
 

@@ -1,5 +1,7 @@
 # Acknowledging, escalating and maintenance
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#the-shift).
+
 **The problem.** Acknowledging stopped no page, nothing went on to a second person, and planned work paged the shift.
 
 **Stopping the repeats.**

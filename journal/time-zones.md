@@ -1,5 +1,7 @@
 # A zone's rules travel with the query
 
+**Status.** It stands.
+
 **Problem.** A daily log is kept by local days. Nodes are upgraded weeks apart and governments change the clocks, so two nodes can have different
 zone data. If they cut one day differently, a row is wrong and nothing notices.
 

@@ -1,5 +1,7 @@
 # Take a snapshot by replay time, not by number of entries
 
+**Status.** It stands.
+
 **Problem.** When all three roots were killed, a leader took 5.2 s to appear after their restart. One second of that is
 the election. The rest was spent replaying up to 4,000 log entries, which cover two or three minutes.
 

@@ -1,5 +1,7 @@
 # Tokens that end, for several sites, and maintenance by their staff
 
+**Status.** It stands.
+
 A trial of 0.5.0 by a model in the role of a user found that forty staff meant forty secrets that never ended, that a manager of two stores needed two tokens, and that only an administrator could
 hold a freezer's pages while its seals were changed. This adds to [a token for one customer](scoped-tokens.md). The options below were weighed on paper, and only the chosen ones were built.
 

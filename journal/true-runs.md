@@ -1,5 +1,7 @@
 # Late readings give the true runs
 
+**Status.** It stands, as amended by [owed rechecks](owed-rechecks.md).
+
 It replaces the rule of [the first design](excursions.md), that late readings never split or remove an excursion.
 
 ## The problem

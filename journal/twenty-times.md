@@ -1,5 +1,7 @@
 # Twenty times Coldway: making the root's one thread enough
 
+**Status.** It stands.
+
 **Problem.** At 30,000 depots, 800 hubs and 1,000 queries, [the root fell
 behind](runs/many-machines.md#twenty-times-coldway). Lag p99 was 33 s, and recovery took up to 275 s.
 

@@ -1,5 +1,7 @@
 # Twins
 
+**Status.** It stands.
+
 **Problem.** Two double counts of messages without times had been called limits, and [a review](runs/review-of-the-redesigns-of-0.6.md#limits) refused both. One waits in a shared broker's queue for one depot of a move.
 The other comes twice from a broker that has no subscription ids. In [runs with a real Mosquitto](runs/messages-through-moves-and-crashes.md), the first made 4 to 13% more count than were sent.
 

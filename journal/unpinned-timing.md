@@ -1,5 +1,7 @@
 # The tests pin bugs, and not timings
 
+**Status.** It stands.
+
 **Problem.** With `BURST_LULL` at 21 ms in place of 20, a review found 31 pinned results broken: 18 of 75 open plans, 8 of 18 expected seeds, 4 transcripts and a `known_issue_` case.
 All but the transcripts broke because a bug had *hidden*. So every change of protocol ended in retiming by hand, and CI had gone red for that.
 

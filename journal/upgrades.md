@@ -1,5 +1,7 @@
 # Reading earlier releases
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#upgrades).
+
 **Problem.** Between 523ac1b and 0.2.0 the roots' state changed its format eight times, and nothing converted one to the next. An
 upgrade would have lost every settled window. A link between two versions closed at its first byte.
 

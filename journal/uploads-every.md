@@ -1,5 +1,7 @@
 # Loggers that upload in batches
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#uploads-every).
+
 **Problem.** With a `period`, a value stands until the next reading, so a run is confirmed once `for` passes with nothing logged. A logger that uploads every hour, and whose last sample was a
 five-minute spike, so raised an excursion under a rule of 30 minutes. The next upload showed that it had not happened, but it had paged.
 

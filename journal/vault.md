@@ -1,5 +1,7 @@
 # The vault: keep the roots' log, and derive nothing again
 
+**Status.** It stands.
+
 It replaces [Restored roots wait](restores-wait.md) wherever there is a vault. [Epochs](epochs.md) are what is left without one.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Who vouches that a state is the newest
 
+**Status.** It stands, as amended by [vouching at every start](hubs-vouch-at-every-start.md).
+
 It adds to [the vault](vault.md). [A later entry](hubs-vouch-at-every-start.md) replaces whom a reboot and a founding ask.
 
 ## The problem

@@ -1,5 +1,7 @@
 # What a mapping passes over, and what it rejects
 
+**Status.** It stands.
+
 **Problem.** Situations from public bug reports were fed to 0.3.0, and it erred both ways. A logger's stored readings got 200 and left no trace, because only *numbers* that a `*` matched were
 listed as unused. And a button's bare word, a cleared retained message, a frame on port 0 and a relay's news each raised `rejecting`, and by webhook got a 400, which The Things Stack counts toward disabling a webhook.
 

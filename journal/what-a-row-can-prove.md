@@ -1,5 +1,7 @@
 # What a row can prove, and one last row for a group that has left
 
+**Status.** It stands.
+
 **Problem.** Six bugs in judging rows, all found by outside tests of alarms on real processes. Five were open in 0.5.0:
 [a distinct count waited for its window](bugs/distinct-count-alarm-waits-for-its-window.md), [some nulls cleared nothing](bugs/case-alarm-hides-the-next-breach.md),
 [a returned sensor paged for its absence](bugs/returned-sensor-pages-for-its-absence.md), [a sliding mean was not judged once its sensor had left](bugs/sliding-breach-of-a-group-that-has-left.md),

@@ -1,5 +1,7 @@
 # A `WHERE` goes to depots as a step function
 
+**Status.** It stands.
+
 **Problem.** A query's true answer is what SQLite returns, including its rules for NULLs and type affinity. From the
 same `WHERE` we also need to know which sensors *could* contribute, since that decides rows and coverage, and which of a
 depot's cells are identical, so that each is sent only once.

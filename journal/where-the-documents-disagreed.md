@@ -1,5 +1,7 @@
 # Where the documents disagreed
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#where-the-documents-disagreed).
+
 **Problem.** An audit of 0.4.0 found thirty places in which two documents promised different things. A tester cannot call anything a bug while the weaker text stands.
 
 **Options.** Taking the weaker text each time needs no code, and would have excused lost readings, ids and notes. Taking the stronger each time promises some things that no system can do.

@@ -1,5 +1,7 @@
 # Which page is owed
 
+**Status.** It stands.
+
 Five missed pages had one cause. Whether an excursion paged was decided from when the roots had *learned* of things: `listed_at`, `ended_at`, and an `explained_until` that later
 reports revise. The decision was split between the state and the daemon, and no test had a model of it.
 

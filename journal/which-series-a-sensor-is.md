@@ -1,5 +1,7 @@
 # Which series a sensor is
 
+**Status.** It stands. [Bugs since](bugs/by-decision.md#which-series-a-sensor-is).
+
 **Problem.** Release 0.4.0 remembered a measurement and a field for each sensor that a tag named, on the depot's disk. Outside tests found six ways past that: another way of naming the sensor, another tag, an unrelated mapping, a mapping
 that lists both, a move and a lost disk.
 

@@ -1,5 +1,7 @@
 # The root compiles queries, and hubs and depots see only layouts
 
+**Status.** It stands.
+
 **Problem.** Queries and the fleet change while depots are offline. Yet a depot that moves must reproduce *exactly* the
 values that it reported earlier, under whatever queries it had then.
 

@@ -1,5 +1,7 @@
 # The wire encoding
 
+**Status.** It stands.
+
 **Problem.** The first encoding was postcard, deflated message by message. `bench calm --hubs 40 --seconds 90` gave a
 share of 1.54%, with hubs throttled in 98% of answers, and a steady uplink of 210 bytes/s. The targets are 0.5% and 120.
 At a 2 s beat, 0.5% leaves a hub 140 bytes a report after headers, for 37 cursors, about 1,000 cells and 2,700 per-depot

@@ -1,5 +1,7 @@
 # Clocks that are years out at boot
 
+**Status.** It stands, as amended by [the roots' time](network-time.md).
+
 **Problem.** A machine with a flat battery boots in 1970, or at some date that its firmware chose. Two such boots were tried from outside.
 A depot in 1970 acknowledged and discarded a third of its broker's messages, as being from the future. A depot in next year wrote that
 date into its log, which cannot go back, so its windows stayed empty, settled and fresh, and a wipe did not cure it. Our own tests
