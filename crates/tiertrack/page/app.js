@@ -84,7 +84,7 @@ function Unsaved() {
 function SignIn() {
   const hint = isDepot
     ? html`Give only the end of your token, from <code>depots-</code> on.`
-    : html`The first token is in <code>nodes.json</code>.`;
+    : html`Ask your administrator for a token. The network's first is in <code>nodes.json</code>.`;
   const submit = (event) => {
     event.preventDefault();
     token.set(event.target.elements.token.value);

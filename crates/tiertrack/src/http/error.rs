@@ -11,8 +11,8 @@ use serde_json::json;
 
 /// Longer plain-text refusals are replaced by the name of their status.
 const MAX_MESSAGE: usize = 4096;
-const NO_SUCH_PATH: &str =
-    "this node has no such path; readings are at their depot's address, and everything else is at a root's";
+const NO_SUCH_PATH: &str = "this node has no such path; a depot takes readings at /api/v1/readings, or as line protocol at \
+    /write with no database to create, and a root gives the answers";
 
 /// A refusal, for a handler to return.
 #[derive(Debug)]

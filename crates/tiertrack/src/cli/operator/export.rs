@@ -191,7 +191,7 @@ fn cannot_read(node: &Client, sensor: &str) -> String {
     match node.is_at_depot() {
         Ok(false) => format!(
             "{failure}. If that is a root, which keeps no readings, give the --url of the depot of {sensor}, which the page shows, \
-             or read the archive with `tiertrack record {sensor} --archive URL`"
+             or read the archive with `tiertrack record {sensor:?} --archive URL`"
         ),
         _ => failure,
     }

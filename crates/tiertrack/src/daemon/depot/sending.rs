@@ -50,7 +50,8 @@ fn rows_of(dump: &Path) -> anyhow::Result<impl Iterator<Item = csv::Result<Row>>
     let header = reader.headers()?;
     ensure!(
         ["sensor", "time", "value"].into_iter().all(|name| header.iter().any(|it| it == name)),
-        "its first line must be the header `logged_at,sensor,time,value`"
+        "its first line must be a header with `sensor`, `time` and `value`, as `log dump` writes. \
+         For any other file, use `tiertrack import`"
     );
     Ok(reader.into_deserialize())
 }
