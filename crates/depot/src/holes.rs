@@ -238,7 +238,9 @@ impl<L: Log> Depot<L> {
         let lacks_some =
             shared == time && tip_unless_gone(&self.log, time)?.is_none_or(|tip| tip.mark != cursor.mark());
         let shared = shared - i64::from(lacks_some && !self.log.gaps().iter().any(|gap| gap.holds(time)));
-        let mut records = [vec![Record::Break { newest }], self.losses_after(now, time)?].concat();
+        let first_lost = base.as_ref().map_or(Ok(None), |hole| self.first_lost_before_break(now, shared, hole))?;
+        let mut records =
+            [vec![Record::Break { newest }], self.losses_and_resets(now, time, first_lost, false)?].concat();
         records.extend((cursor.released > 0).then_some(Record::Release(cursor.released)));
         let earlier_fleets = self.fleets_before_break(cursor, shared);
         records.push(Record::Inherited(Facts { earlier_fleets, ..self.facts_at_break(cursor) }.into()));

@@ -10,7 +10,7 @@ use std::ops::ControlFlow;
 
 use tiertrack_protocol::timing::CLOCKS_AGREE;
 use tiertrack_protocol::{Cursor, LostRange, Now};
-use tiertrack_query::{Batch, Cut, Facts, Gap, Log, Record, Time, Tip, is_gone};
+use tiertrack_query::{Base, Batch, Cut, Facts, Gap, Log, Record, Time, Tip, is_gone};
 
 use super::holes::tip_unless_gone;
 use super::rebase::Switch;
@@ -63,6 +63,34 @@ impl<L: Log> Depot<L> {
                     && end.facts.lost.iter().all(|listed| listed.1 != to)
             });
         Ok(lost.map(|(from, _)| from.max(shared + 1)).min())
+    }
+
+    /// The same, for a covered line that ends in a hole. Damage is taken to be that hole, unless this line had left that one before it.
+    pub(super) fn first_lost_before_break(&self, now: Now, shared: Time, hole: &Base) -> io::Result<Option<Time>> {
+        let whole_to = self.log.cuts().first().map_or(hole.time, |cut| cut.after.min(hole.time));
+        let had_left = tip_unless_gone(&self.log, whole_to)?.is_some_and(|tip| tip.last_logged_at() > Some(shared));
+        self.first_lost_of_its_own(now, shared, (&hole.tip, hole.time), !had_left)
+    }
+
+    /// The records with which a disk goes on from covered log that ends at `time`, having lost readings of its own from `first_lost`.
+    pub(super) fn losses_and_resets(
+        &self,
+        now: Now,
+        time: Time,
+        first_lost: Option<Time>,
+        needs_reset: bool,
+    ) -> io::Result<Vec<Record>> {
+        let mut records = self.losses_after(now, time)?;
+        // No covered time can be listed as lost. Those readings would have been logged again at the next.
+        let lists_next = matches!(records.first(), Some(&Record::Lost { from, .. }) if from == time + 1);
+        if first_lost.is_some() && !lists_next {
+            records.insert(0, Record::Lost { from: time + 1, to: time + 1 });
+        }
+        // A gateway has to send again from before the first of them.
+        let resets = (needs_reset || first_lost.is_some()).then_some(time).into_iter();
+        let resets = resets.chain(first_lost.map(|first| (first - 1).max(0)));
+        records.extend(resets.map(|at| Record::Reset { at, noticed_at: self.clock.at(now) }));
+        Ok(records)
     }
 
     pub(super) fn has_open_cut(&self) -> bool {

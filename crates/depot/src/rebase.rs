@@ -136,18 +136,10 @@ impl<L: Log> Depot<L> {
         // Damage can hide whether this disk made the cursor. It did not, if it was logging something else by then.
         let is_same_disk =
             is_same_disk && (damage.is_empty() || !self.has_logged_besides(&batches, base.time.max(shared), time)?);
-        let (mut records, mut end) = (self.losses_after(now, time)?, Base { totals: None, ..base.clone() });
+        let mut end = Base { totals: None, ..base.clone() };
         end.advance(&batches)?;
-        // No covered time can be listed as lost. Those readings would have been logged again at the next.
-        let lists_next = matches!(records.first(), Some(&Record::Lost { from, .. }) if from == time + 1);
         let first_lost = self.first_lost_of_its_own(now, shared, (&end.tip, time), is_same_disk)?;
-        if first_lost.is_some() && !lists_next {
-            records.insert(0, Record::Lost { from: time + 1, to: time + 1 });
-        }
-        // A gateway has to send again from before the first of them.
-        let resets = (!is_same_disk || first_lost.is_some()).then_some(time).into_iter();
-        let resets = resets.chain(first_lost.map(|first| (first - 1).max(0)));
-        records.extend(resets.map(|at| Record::Reset { at, noticed_at: self.clock.at(now) }));
+        let records = self.losses_and_resets(now, time, first_lost, !is_same_disk)?;
         self.rebase(Switch { shared, base: Some(base), fetched: batches, sealed: time, records }, cursor)?;
         Ok(Rebuilding::Done)
     }

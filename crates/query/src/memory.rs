@@ -146,7 +146,7 @@ impl MemoryLog {
         let offered = self.branches.values().filter(|it| it.is_offered && is_open).filter_map(|it| it.batches.last());
         let to = offered.map(|last| last.logged_at).fold(gap.to, Time::max);
         // If only seals lay between it and an earlier gap, the two are now one.
-        let after = earlier.filter(|it| !self.gaps().contains(it)).map_or(after, |it| it.after);
+        let after = earlier.filter(|it| self.gaps().iter().all(|gap| gap.end != it.end)).map_or(after, |it| it.after);
         self.rebase(after, None, &[]).expect("a line can always be cut back");
         self.cuts.push(Cut { after, to, is_open });
         self.cuts.sort_unstable();

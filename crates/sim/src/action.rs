@@ -373,7 +373,7 @@ impl World {
             Action::Reboot { depot, error } => {
                 self.stop(Node::Depot(depot), Host::Off);
                 self.survey_paths();
-                self.sites[depot].clock.wall_error = error;
+                self.put_clock(Node::Depot(depot), error);
                 self.start(Node::Depot(depot))?;
             }
             Action::BootYearsOut { node, error } => self.boot_years_out(node, error)?,

@@ -46,6 +46,8 @@ pub struct Timekeeping {
     had_time: bool,
     /// By node in reach, whether its clock is wrong, and since when it has been so.
     standings: BTreeMap<Node, (bool, Instant)>,
+    /// When the time last took a step.
+    stepped_at: Option<Instant>,
     pub steps: u64,
     pub wrong_clocks_named: u64,
 }
@@ -102,19 +104,23 @@ impl World {
         self.clock(node).now(now).wall.to_time() - (EPOCH + now)
     }
 
-    /// Clocks are judged at ticks, but one that is wrong only between two of them has still been wrong, and may have said so.
     pub fn set_clock(&mut self, node: Node, error: Millis) -> Result<()> {
         // Two small steps between two ticks are not one large one.
         if matches!(node, Node::Root(_)) {
             self.check_time(Occasion::Other)?;
         }
+        self.put_clock(node, error);
+        Ok(())
+    }
+
+    /// Clocks are judged at ticks, but one that is wrong only between two of them has still been wrong, and may have said so.
+    pub fn put_clock(&mut self, node: Node, error: Millis) {
         self.clock(node).wall_error = error;
-        let Some((used, _)) = self.timekeeping.last else { return Ok(()) };
+        let Some((used, _)) = self.timekeeping.last else { return };
         let is_wrong = (self.clock_error(node) - used).abs() > TOLERANCE;
         if let Some(standing) = self.timekeeping.standings.get_mut(&node).filter(|it| it.0 != is_wrong) {
             *standing = (is_wrong, self.now);
         }
-        Ok(())
     }
 
     /// Call once each command has been applied.
@@ -188,6 +194,7 @@ impl World {
             let is_its = watch.recent.iter().any(|(_, errors)| (errors[root] - error).abs() <= near);
             ensure!(is_its, "the clock that was accepted is not in use: the time is {error} ms out");
             watch.keepers.clear();
+            watch.stepped_at = Some(now);
             return Ok(());
         }
         // Followers take the time to within 25 ms, and two machines' monotonic clocks drift apart.
@@ -214,7 +221,7 @@ impl World {
             "a step is not allowed: by {size} ms"
         );
         watch.keepers.clear();
-        watch.steps += 1;
+        (watch.steps, watch.stepped_at) = (watch.steps + 1, Some(now));
         Ok(())
     }
 
@@ -276,6 +283,10 @@ impl World {
                 }
             };
             let error = self.clock_error(node) - used;
+            // A depot that rests notices a step of its own clock at once, but hears of the roots' only after its next report.
+            let source = node.depot().and_then(|_| self.shown.0.sources.iter().find(|it| it.depot == name));
+            let rest = source.map(|it| self.plan.tuning.rest(it.stale_after));
+            let has_heard_by = self.timekeeping.stepped_at.zip(rest).map_or(Instant::MIN, |(at, rest)| at + rest);
             let standings = &mut self.timekeeping.standings;
             let is_wrong = error.abs() > TOLERANCE;
             if !is_in_reach || self.plan.slows_a_link() || (error.abs() - TOLERANCE).abs() < MARGIN {
@@ -289,7 +300,7 @@ impl World {
             let is_named = matches!(verdict, ClockVerdict::Wrong(_));
             // The alarm waits 15 s more.
             ensure!(
-                is_named == is_wrong || now - standing.1 <= ALARM_WITHIN - 15_000,
+                is_named == is_wrong || now - standing.1.max(has_heard_by) <= ALARM_WITHIN - 15_000,
                 "a clock is misjudged: {node} is {error} ms out, and {verdict:?}"
             );
             self.timekeeping.wrong_clocks_named += u64::from(is_named);

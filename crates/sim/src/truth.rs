@@ -390,10 +390,13 @@ impl DepotTruth {
                     && written.lines().any(|it| it.logged_at > to && it.reading() == line.reading())
             };
             // An image's own readings leave the times that another disk has covered, at a rebase that comes before any loss of those.
+            // So do those that damage has spared within a hole, at its break.
             let listed_at = written.lines().filter(lists_it).map(|it| it.at).min();
+            let ends_it = |it: &Line| matches!(it.record, Err(Record::Break { .. })) && it.logged_at == to + 1;
+            let was_given_up = damage.is_empty() || written.lines().any(|it| ends_it(it) && Some(it.at) < listed_at);
             let had_left = |line: &Line| {
                 let is_again = |it: &Line| it.logged_at > to && it.reading() == line.reading();
-                damage.is_empty() && written.lines().any(|it| is_again(it) && Some(it.at) < listed_at)
+                was_given_up && written.lines().any(|it| is_again(it) && Some(it.at) < listed_at)
             };
             let is_narrow = readings
                 .all(|it| it.was_taken_away || Some(it.logged_at) <= trimmed_to || was_moved_out(it) || had_left(it));

@@ -110,7 +110,7 @@ impl World {
         }
         self.stop(node, Host::Off);
         self.survey_paths();
-        self.clock(node).wall_error = error;
+        self.put_clock(node, error);
         self.start(node)?;
         let at = self.now;
         let has_met_it = match node {
