@@ -62,8 +62,8 @@ pub struct LogClock {
     is_set: bool,
     /// It was not behind the root's time when that was last heard.
     is_confirmed: bool,
-    /// The wall clock has agreed with the root at some time since this start, so its opinion counts.
-    wall_was_right: bool,
+    /// The time on which the wall clock and the root last agreed, if they have since this start. The wall clock's opinion then counts.
+    agreed: Option<ClockOffset>,
     /// The root's time, as last heard.
     root: Option<ClockOffset>,
     /// The end of the log and the wall time at boot, if they are far apart and nothing rests on the later one yet.
@@ -93,7 +93,7 @@ impl LogClock {
             doubt_since: None,
             is_set,
             is_confirmed: false,
-            wall_was_right: false,
+            agreed: None,
             root: None,
             unused_jump: (start > last + LONGEST_LEAP).then_some((last, start)),
         }
@@ -138,9 +138,13 @@ impl LogClock {
     /// The likeliest true time. Log time is not that while it comes back from a wrong clock, or has yet to follow the root.
     pub fn date(self, now: Now) -> Time {
         let (log, wall) = (self.at(now), now.wall.to_time());
-        match self.root.map(|root| root.at(now.mono)) {
-            // If these two differ from the root, it is the root that has moved.
-            _ if self.wall_was_right && wall >= log - CLOCKS_AGREE => log,
+        let root = self.root.map(|root| root.at(now.mono));
+        if let Some(agreed) = self.agreed.filter(|_| wall >= log - CLOCKS_AGREE) {
+            // If these two differ from the root, it is the root that has moved, unless the log was ahead even of the time that was agreed.
+            let latest = root.into_iter().fold(agreed.at(now.mono), Time::max);
+            return if log > latest + CLOCK_TOLERANCE { latest } else { log };
+        }
+        match root {
             _ if self.wall_agrees(now) => wall,
             Some(root) if Duration::between(log, root).abs() > CLOCK_TOLERANCE => root,
             _ => log,
@@ -235,7 +239,9 @@ impl LogClock {
         self.restart(now, log);
 
         self.root = (root >= YEAR_2000).then(|| ClockOffset::new(root, now.mono));
-        self.wall_was_right |= (-CLOCKS_AGREE..ROOT_TIME_DELAY).contains(&lead);
+        if (-CLOCKS_AGREE..ROOT_TIME_DELAY).contains(&lead) {
+            self.agreed = Some(now.wall_offset());
+        }
         self.is_confirmed = root >= YEAR_2000 && log >= root - CLOCKS_AGREE;
 
         let supported = lead.abs() < CLOCKS_AGREE || (earliest - CLOCKS_AGREE..=latest).contains(&log);
@@ -250,7 +256,7 @@ impl LogClock {
             // With no wall clock to go by, a late word cannot show that the log is ahead.
             let latest = if is_timely || latest == wall { latest } else { (root + ROOT_TIME_DELAY).min(log) };
             self.excess = Duration::between(latest, log).min((DEPOT_CLOCK_WAIT + self.rest) / Self::SLEW);
-        } else if supported || is_seconded || !self.wall_was_right || earliest <= log + LONGEST_LEAP {
+        } else if supported || is_seconded || self.agreed.is_none() || earliest <= log + LONGEST_LEAP {
             self.offset += Duration::between(log, earliest).max(Duration::ZERO);
         } else {
             tracing::error!(log, root, "the root's clock is over a day ahead of this depot's; correct one of them");
@@ -294,6 +300,17 @@ mod tests {
     #[test]
     fn log_time_that_is_days_behind_follows_a_root_that_its_wall_clock_nearly_agrees_with() {
         assert!((48 * HOUR..=48 * HOUR + 7000).contains(&error_after_a_minute(48 * HOUR + 7000, 48 * HOUR)));
+    }
+
+    #[test]
+    fn a_wall_clock_that_goes_wrong_again_does_not_make_a_log_that_is_ahead_the_date() {
+        for error in [HOUR, 2 * HOUR, 900 * HOUR] {
+            let mut clock = LogClock::new(Now::from_millis(0, T + HOUR), Some(T - 5000));
+            clock.commit();
+            clock.steer(Now::from_millis(1000, T + 1000), T + 1000, true);
+            let now = Now::from_millis(2000, T + 2000 + error);
+            assert_eq!((clock.date(now), clock.lead(now)), (T + 2000, clock.at(now) - (T + 2000)));
+        }
     }
 
     /// Whether a depot that was down this long takes readings at once, and its error on first hearing the root and later.
