@@ -148,6 +148,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Three ways in which an alarm was missed, or never ended](alarms-that-were-missed.md)
 - [A note is judged once, and a defrost on one clock](notes-judged-once.md)
 - [A depot's notes are in its log, and go up in bundles](notes-in-the-log.md)
+- [Where a note is filed decides nothing](where-a-note-is-filed.md)
 - [What a row can prove, and one last row for a group that has left](what-a-row-can-prove.md)
 - [Charts and figures that claim no more than is known](charts-that-claim-no-more.md)
 - [Edits of queries and rules that cannot undo a colleague's](conditional-edits.md)

@@ -1,6 +1,6 @@
 # A depot's notes are in its log, and go up in bundles
 
-**Status.** It stands.
+**Status.** It stands, as [amended](where-a-note-is-filed.md).
 
 This replaces the side file of [a depot's own list](a-depots-own-list.md), and closes [an unsent note that was lost with its disk](bugs/unsent-note-lost-with-its-disk.md).
 

@@ -18,7 +18,7 @@ use tiertrack_protocol::unread::UnreadRuns;
 use tiertrack_query::{DepotId, Millis, RuleId, RuleTerms, Time, Version};
 use tiertrack_root::State;
 
-use self::disorder::{Heirs, Listing, Shown};
+use self::disorder::{Heirs, Listing, Shown, Unread};
 pub use self::rule::Rule;
 use super::clock::Instant;
 use super::gap::Gaps;
@@ -86,7 +86,7 @@ struct Trail {
 }
 
 /// How many readings a stay had, whether it was over, and how far its log was excused.
-type Checked = (usize, bool, Option<Time>);
+type Checked = (usize, bool, Option<Unread>);
 
 #[derive(Clone)]
 struct Ruling {
@@ -368,9 +368,10 @@ impl Ruling {
         truth.events.unread_to.filter(|_| is_shown && !is_regained)
     }
 
-    /// Likewise, the log that it still owes a recheck for, though that may only have been slow to come.
-    fn owed_to(&self, depot: usize) -> Option<Time> {
-        self.trails[depot].unread.owed.filter(|_| self.trails[depot].until.is_none()).map(|it| it.lacks)
+    /// Likewise, the log that it still owes a recheck for. That may only have been slow to come, but a disk must have lacked it and asked for it.
+    fn owed_to(&self, depot: usize, scene: &Scene) -> Option<Time> {
+        let owed = self.trails[depot].unread.owed.filter(|_| self.trails[depot].until.is_none());
+        owed.map(|it| it.lacks).min(scene.truths[depot].events.sought_to)
     }
 
     /// The first number of a sensor's *spell*: the part of its stay in which the rule has read the same labels.

@@ -21,6 +21,8 @@ use super::world::World;
 
 /// As in promise 6.
 const IN_REACH_AFTER: Millis = 30_000;
+/// "After 15 s it goes on without." So a holder has had those 30 s by then, if it has had the rest when the depot asks.
+const IN_REACH_WHEN_ASKED: Millis = IN_REACH_AFTER - 15_000;
 /// A hole may be shown for so long after all of it is in reach.
 const CLOSED_WITHIN: Millis = 120_000;
 
@@ -130,6 +132,8 @@ impl World {
     pub fn note_fetch(&mut self, node: Node, ask: Ask) -> Result<()> {
         let depot = node.depot().expect("only a depot fetches");
         let to = self.site(node).log().gaps().last().map(|gap| gap.to);
+        let sought_to = &mut self.oracle.truths[depot].events.sought_to;
+        *sought_to = to.max(*sought_to);
         // "An error from a disk or a store costs time, and never data." It waits for the archive, if only that could have its log.
         let written = || self.oracle.truths[depot].events.written.all().map(|(mark, line)| (line.logged_at, mark));
         // A depot that reports asks where other logs end too, and never waits for that.
@@ -142,7 +146,7 @@ impl World {
             return Ok(());
         };
         let lacks = |within| anyhow::Ok(self.site(node).log().full || self.may_have_a_hole(node, (0, to), within)?);
-        if lacks(IN_REACH_AFTER)? {
+        if lacks(IN_REACH_WHEN_ASKED)? {
             let is_unreadable = lacks(0)?;
             let events = &mut self.oracle.truths[depot].events;
             events.unreadable_to = unreadable_to.max(is_unreadable.then_some(to));

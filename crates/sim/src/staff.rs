@@ -47,6 +47,8 @@ struct Promised {
     by: String,
     words: String,
     at: Time,
+    /// The depot took it for one that it had, whose date it has.
+    is_repeat: bool,
 }
 
 impl Files {
@@ -148,7 +150,8 @@ impl World {
         let (listing, GivenNote { by, note: words, .. }) = (list.listing().expect("it took the note"), note);
         let noted = listing.excursions().find(|it| it.id == id).expect("it took the note");
         let (sensor, rule, start) = (listing.name_of(noted.sensor).into(), noted.rule.name.clone(), noted.extent.start);
-        let promised = Promised { id: id.into(), sensor, rule, start, by, words, at: kept.at };
+        let promised =
+            Promised { id: id.into(), sensor, rule, start, by, words, at: kept.at, is_repeat: kept.at != at };
         site.staff.written.insert(promised.clone());
         process.log_mut().side_files.promised.insert(promised);
         Ok(kept)
@@ -187,7 +190,27 @@ impl World {
     /// Call at rest.
     pub fn check_depots_lists(&self) -> Result<()> {
         let mut depots = self.oracle.roster.working_depots().filter(|_| self.plan.has_staff && self.is_judged());
-        depots.try_for_each(|depot| self.check_list_of(depot).with_context(|| format!("at d{depot}")))
+        depots.try_for_each(|depot| self.check_list_of(depot).with_context(|| format!("at d{depot}")))?;
+        self.check_notes_are_listed_once()
+    }
+
+    /// Under each version of a rule, a note is on no more excursions than it was written on, whatever their ids and depots.
+    fn check_notes_are_listed_once(&self) -> Result<()> {
+        let (record, mut listed) = (self.control.state.excursions(), BTreeMap::<_, Vec<_>>::new());
+        for (id, it) in record.newest_first(None, false).filter(|_| self.plan.has_staff && self.is_judged()) {
+            let sensor = &self.oracle.roster.depots[id.depot as usize].sensors[usize::from(id.sensor)].name;
+            for note in it.notes().filter(|it| is_staffs(it)) {
+                let ids = listed.entry((sensor, id.rule, note.at, &note.by, &note.note)).or_default();
+                ids.push(id);
+                let is_it = |it: &&Promised| {
+                    (&it.sensor, &it.rule) == (sensor, &record.rule(id.rule).name) && it.is(note) && !it.is_repeat
+                };
+                let written = self.sites.iter().flat_map(|it| &it.staff.written).filter(is_it).count();
+                ensure!(written > 0, "the roots list a note that nobody wrote: {note:?}, on {id:?}");
+                ensure!(ids.len() <= written, "a note is on more excursions than it was written on: {note:?}, {ids:?}");
+            }
+        }
+        Ok(())
     }
 
     fn check_list_of(&self, depot: usize) -> Result<()> {
@@ -216,20 +239,10 @@ impl World {
         if let Some(id) = ours.keys().chain(theirs.keys()).find(|&id| ours.get(id) != theirs.get(id)) {
             bail!("a depot's list is not the roots': {id} is {:?}, not {:?}", ours.get(id), theirs.get(id));
         }
-        for (id, it) in at_root.values() {
-            let is_written = |note| {
-                self.sites
-                    .iter()
-                    .flat_map(|it| &it.staff.written)
-                    .any(|it| it.sensor == name_of(id.sensor) && it.is(note))
-            };
-            let invented = it.notes().find(|note| is_staffs(note) && !is_written(note));
-            ensure!(invented.is_none(), "the roots list a note that nobody wrote: {invented:?}, on {id:?}");
-        }
         let (written, logged) = (&site.staff.written, notes_in(site.log())?);
         let is_held =
             |it: &&Promised| site.log().side_files.promised.contains(it) || logged.iter().any(|note| it.is(note));
-        for Promised { id, sensor, rule, start, by, words, at } in written.iter().filter(is_held) {
+        for Promised { id, sensor, rule, start, by, words, at, .. } in written.iter().filter(is_held) {
             let is_it = |it: &&Acknowledgement| (&it.by, &it.note) == (by, words);
             // The same words may have been written on another part of the run, when the depot had it in parts. That is another note.
             let is_another = |note: &Acknowledgement| {
@@ -255,8 +268,14 @@ impl World {
             if copies == Some(0) && !listing.notes_on(id).any(|it| is_it(&it)) && at_root.iter().any(has_moved) {
                 continue;
             }
+            // "Its notes stay." Late readings may have split off the part that has this id after the note had come.
+            let had_it_first = |(other, it): &(ExcursionId, &Excursion)| {
+                (name_of(other.sensor), other.rule) == (&**sensor, at_root[id].0.rule)
+                    && it.listed_at < at_root[id].1.listed_at
+                    && it.notes().any(|it| is_it(&it) && it.at == *at)
+            };
             ensure!(
-                copies.is_none_or(|it| it == 1),
+                copies.is_none_or(|it| it == 1 || it == 0 && at_root.values().any(had_it_first)),
                 "a depot's note is not at the roots once: on {id}, {copies:?} times"
             );
             let others = Vec::from_iter(at_root.values().filter(is_its_run).filter(|_| copies.is_none()));

@@ -84,6 +84,11 @@ impl Timekeeping {
         self.keepers.remove(&root);
     }
 
+    /// Whether the time has yet to follow the roots' clocks, which it must within ten minutes.
+    pub fn owes_a_step(&self) -> bool {
+        self.owed_since.is_some()
+    }
+
     /// Nothing is owed for the time before this.
     pub fn interrupt(&mut self) {
         (self.owed_since, self.had_time) = (None, false);

@@ -165,7 +165,9 @@ pub fn wait_for(world: &mut World, check: impl Fn(&mut World) -> Result<()>) -> 
     loop {
         let throttled = world.throttled_snapshots;
         world.run_for(4000)?;
-        throttled_at = if world.throttled_snapshots > throttled { world.now } else { throttled_at };
+        // Until the time has stepped, true readings may be pending. A siren sounds for those, and the roots list none.
+        let is_held_up = world.throttled_snapshots > throttled || world.timekeeping.owes_a_step();
+        throttled_at = if is_held_up { world.now } else { throttled_at };
         for (depot, most) in (0..).zip(&mut staged) {
             let items = world.control.state.staged_items(depot);
             if items > *most && world.ingress.excuses_backlog(world.now) {

@@ -72,6 +72,8 @@ pub struct Events {
     pub unreadable_to: Option<Time>,
     /// The same, if a holder that has only just come back is not yet in reach.
     pub unread_to: Option<Time>,
+    /// The end of the last gap that any of its disks had when it asked for log.
+    pub sought_to: Option<Time>,
     /// The log time from which it has had all of that again.
     pub filled_at: Option<Time>,
     /// Of the last reading that its present disk has acknowledged.

@@ -130,12 +130,15 @@ impl Comparing {
             self.streak = (MOST_DOUBLINGS.min(self.streak.0 + 1), Some(mono));
             Round { roots: record.as_roots_list(depot), after: BEFORE_ALL, through: AFTER_ALL, newest: -1, asked: None }
         });
-        let has_failed = match answer.filter(|it| Some(it.0) == round.asked.map(|it| it.0)) {
-            Some((_, it)) => !(it.cursor.time >= needed && depot.has_told_all_by(it.cursor) && round.take(*it)),
-            None => round.asked.is_some_and(|it| it.1 <= mono),
-        };
-        if has_failed {
-            (self.due, self.round) = (Some((needed, mono + (1 << self.streak.0) * FIRST_WAIT)), None);
+        let again_at = mono + (1 << self.streak.0) * FIRST_WAIT;
+        if let Some((_, it)) = answer.filter(|it| Some(it.0) == round.asked.map(|it| it.0))
+            && !(it.cursor.time >= needed && depot.has_told_all_by(it.cursor) && round.take(*it))
+        {
+            (self.due, self.round) = (Some((needed, again_at)), None);
+            return None;
+        } else if round.asked.take_if(|it| it.1 <= mono).is_some() {
+            // A long answer may have spent the credit for the next question. To begin afresh would only spend that again.
+            (self.due, self.streak) = (Some((needed, again_at)), (MOST_DOUBLINGS.min(self.streak.0 + 1), Some(mono)));
             return None;
         } else if round.after < AFTER_ALL && round.asked.is_none() {
             let id = depot.next_relay_id();

@@ -8,7 +8,7 @@ use tiertrack_protocol::notes::Acknowledgement;
 use tiertrack_protocol::share::{Part, Run, Term};
 use tiertrack_query::{Log, Predicate, RuleCaption, SensorNo, Time, Version};
 
-use super::notes::ByExcursion;
+use super::notes::{ByExcursion, shown};
 use super::record::Record;
 use super::{LocalExcursion, LocalExcursions};
 use crate::Depot;
@@ -114,7 +114,7 @@ impl Listing {
 
     /// Those that were made here, oldest first.
     pub fn notes_on(&self, id: &str) -> impl Iterator<Item = &Acknowledgement> {
-        self.notes.get(id).into_iter().flatten().map(|kept| &kept.note.acknowledgement)
+        self.notes.get(id).into_iter().flat_map(|own| shown(own))
     }
 
     /// Whether it has a note that was made here, and still counts.

@@ -134,7 +134,7 @@ impl LocalExcursions {
                 self.ahead_of_clock = self.progress.record.ahead_of_clock((&self.name, depot), follower, now).into();
             }
             self.awaiting_a_reading = self.progress.record.awaiting_a_reading((&self.name, depot), follower).into();
-            self.listing = Listing::of(self, depot);
+            self.show(depot);
             self.fetch_beginnings(depot, now);
             self.tell_of_unlisted(depot, now);
             self.save_if_due(files);
@@ -264,19 +264,29 @@ impl LocalExcursions {
         }
         if !has_more {
             Record::review(&mut progress.record, (&self.name, depot), (time, &tip), depot.date(now));
-            if let Some((roots, ahead)) = self.comparing.tend(depot, now.mono, (&progress.record, time)) {
-                if Record::adopt(&mut progress.record, (&self.name, depot), &roots, &ahead) {
-                    Record::review(&mut progress.record, (&self.name, depot), (time, &tip), depot.date(now));
-                    progress.record.open().for_each(|(sensor, rule, _)| follower.expect_end(rule, sensor));
-                    // The log would not give that again, so it is saved at once.
-                    self.saved.2 = SAVE_AFTER.1;
-                }
-                self.notes.follow_runs(&progress.record, &depot.numbering);
+            if let Some((roots, ahead)) = self.comparing.tend(depot, now.mono, (&progress.record, time))
+                && Record::adopt(&mut progress.record, (&self.name, depot), &roots, &ahead)
+            {
+                Record::review(&mut progress.record, (&self.name, depot), (time, &tip), depot.date(now));
+                progress.record.open().for_each(|(sensor, rule, _)| follower.expect_end(rule, sensor));
+                // The log would not give that again, so it is saved at once.
+                self.saved.2 = SAVE_AFTER.1;
             }
         }
         (progress.place, progress.rules, self.follower) = (Some((time, digest)), rules, Some(follower));
         self.saved.2 += read;
         Ok(has_more)
+    }
+
+    /// Call once the list is whole and up to date.
+    fn show<L: Log>(&mut self, depot: &Depot<L>) {
+        let mut listing = Listing::of(self, depot);
+        if let Some(new) = listing.as_mut().filter(|new| self.listing.as_ref().is_none_or(|old| !old.is_same(new))) {
+            let provisional = Vec::from_iter(self.ahead_of_clock.iter().chain(&*self.awaiting_a_reading));
+            self.notes.follow_runs(&self.progress.record, &provisional, &depot.numbering);
+            new.notes = self.notes.all();
+        }
+        self.listing = listing;
     }
 
     /// A session that holds reads no further in the log, so only this list knows what has happened since.

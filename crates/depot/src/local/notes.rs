@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::logged::Searched;
 use self::sending::{Attempt, Reply};
 use super::SideFiles;
-use super::record::Record;
+use super::record::{LocalExcursion, Record};
 use crate::Depot;
 use crate::numbering::Numbering;
 
@@ -84,16 +84,21 @@ impl Kept {
         self.taken_by != Some(roots)
     }
 
-    /// By its date, unless it repeats one that is there. Returns whether it is new.
-    fn file_in(self, all: &mut ByExcursion, under: String) -> bool {
-        let (note, own) = (&self.note, all.entry(under).or_default());
-        let is_new = !own.iter().any(|it| it.note.rule_id == note.rule_id && note.is_copy_of(&it.note.acknowledgement));
-        if is_new {
-            let earlier = own.iter().rposition(|it| it.note.acknowledgement.at <= note.acknowledgement.at);
-            own.insert(earlier.map_or(0, |it| it + 1), self);
-        }
-        is_new
+    /// By its date. A note may be filed elsewhere later, so none is dropped, even beside one in the same words.
+    fn file_in(self, all: &mut ByExcursion, under: String) {
+        let own = all.entry(under).or_default();
+        let earlier = own.iter().rposition(|it| it.note.acknowledgement.at <= self.note.acknowledgement.at);
+        own.insert(earlier.map_or(0, |it| it + 1), self);
     }
+}
+
+/// One excursion's notes as the roots list them: without any that repeats an earlier one.
+pub(super) fn shown(own: &[Kept]) -> impl Iterator<Item = &Acknowledgement> {
+    let repeats = |note: &DepotNote, earlier: &[Kept]| {
+        earlier.iter().any(|it| it.note.rule_id == note.rule_id && note.is_copy_of(&it.note.acknowledgement))
+    };
+    let distinct = own.iter().enumerate().filter(move |&(place, kept)| !repeats(&kept.note, &own[..place]));
+    distinct.map(|it| &it.1.note.acknowledgement)
 }
 
 /// By the id that each run has now. Each one's are oldest first.
@@ -176,9 +181,10 @@ impl Notes {
         let (mut all, mut repeats) = (ByExcursion::clone(&self.book.all), Vec::new());
         for note in notes {
             let own = all.entry(note.excursion.clone()).or_default();
-            let copied = own.iter().rposition(|kept| given.is_copy_of(&kept.note.acknowledgement));
-            let earlier = own.iter().map(|kept| &kept.note.acknowledgement);
-            if let Some(limit) = note.acknowledgement.lacks_room(earlier).filter(|_| copied.is_none()) {
+            // One that was written on another id may yet be filed elsewhere, so it cannot stand for this.
+            let is_copied = |it: &DepotNote| it.excursion == note.excursion && given.is_copy_of(&it.acknowledgement);
+            let copied = own.iter().rposition(|kept| is_copied(&kept.note));
+            if let Some(limit) = note.acknowledgement.lacks_room(shown(own)).filter(|_| copied.is_none()) {
                 return Err(NoteError::NoRoom(format!("excursion {} already has {limit}", note.excursion)));
             }
             let repeat = copied.map(|place| own[place].note.acknowledgement.clone());
@@ -217,19 +223,26 @@ impl Notes {
         if let Err(error) = self.search(depot) {
             depot.note_failure(&error, "cannot read the log for notes");
         }
-        if self.is_unsaved {
-            self.follow_runs(record, &depot.numbering);
-        }
         self.log_unsent(depot, now);
         self.send(depot, now.mono, record);
     }
 
-    /// Has notes follow their runs to the ids that those have now. An old id may go to the same run under another version of its rule.
-    pub fn follow_runs(&mut self, record: &Record, numbering: &Numbering) {
+    /// Files each note under the id that its run has now. An old id may go to the same run under another version of its rule.
+    /// Call only with a list that is whole, and with the runs that are shown beside that until their readings count.
+    pub fn follow_runs(&mut self, record: &Record, provisional: &[&LocalExcursion], numbering: &Numbering) {
+        if self.book.all.is_empty() {
+            return;
+        }
+        let listed = record.rules_by_id();
+        let place_of = |note: &DepotNote, under: &str| {
+            let is_listed = note.rule_id.is_some() && listed.get(&*note.excursion) == note.rule_id.as_ref();
+            match is_listed || provisional.iter().any(|it| it.id == note.excursion) {
+                true => (note.excursion != under).then(|| note.excursion.clone()),
+                false => record.other_id_for(note, under, numbering).map(String::from),
+            }
+        };
         let filed = self.book.all.iter().flat_map(|(under, own)| own.iter().map(move |kept| (under, kept)));
-        let ids = BTreeMap::from_iter(
-            filed.filter_map(|(under, kept)| Some((kept.id, record.other_id_for(&kept.note, under, numbering)?))),
-        );
+        let ids = BTreeMap::from_iter(filed.filter_map(|(under, it)| Some((it.id, place_of(&it.note, under)?))));
         if ids.is_empty() {
             return;
         }
@@ -239,7 +252,7 @@ impl Notes {
             !own.is_empty()
         });
         for kept in moved {
-            let under = ids[&kept.id].into();
+            let under = ids[&kept.id].clone();
             self.attempts.remove(&kept.id);
             kept.file_in(all, under);
         }

@@ -323,9 +323,11 @@ impl<'a> View<'a> {
                 };
                 // A depot that has not heard of the query has not heard of a later sensor either, and so owes it nothing.
                 let own = group.changed.binary_search_by_key(&id, |it| it.0).map(|at| group.changed[at].1);
+                let revived_at = own.ok().and_then(|it| snapshot.holds.covered_at_revival(id, it.added));
+                let own = own.ok().filter(|_| revived_at.is_none());
                 let is_in = covered.has_query(query.born, query.rule, query.held_for.is_some())
                     && query.is_filled(covered.filled, key.window);
-                let time = match own.ok().filter(|it| it.added > query.born) {
+                let time = match own.filter(|it| it.added > query.born) {
                     _ if is_in => covered.time,
                     Some(it) if covered.version < it.added => covered.time,
                     // It has heard of both, and is looking back.
@@ -333,14 +335,13 @@ impl<'a> View<'a> {
                     None => -1,
                 };
                 // Likewise a held row lacks nothing from a depot until that hears of its first sensor in the row.
-                let time =
-                    match own.ok().filter(|it| covered.version < it.added && (time >= 0 || it.added > query.born)) {
-                        Some(it) if depot.cursor.version < it.added => depot.cursor.time,
-                        Some(it) => snapshot.holds.covered_before(id, it.added).unwrap_or(time).max(time),
-                        None => time,
-                    };
+                let time = match own.filter(|it| covered.version < it.added && (time >= 0 || it.added > query.born)) {
+                    Some(it) if depot.cursor.version < it.added => depot.cursor.time,
+                    Some(it) => snapshot.holds.covered_before(id, it.added).unwrap_or(time).max(time),
+                    None => time,
+                };
                 let is_left_out = covered.is_left_out_of(query.born, query.rule) || snapshot.is_left_out(id, query);
-                let time = if is_left_out { -1 } else { time };
+                let time = if is_left_out { -1 } else { time.max(revived_at.unwrap_or(-1)) };
                 if time != depot.cursor.time {
                     coverage.insert(entry.name.clone(), (time >= 0).then_some(time));
                 }

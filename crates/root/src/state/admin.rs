@@ -289,6 +289,9 @@ impl State {
         if let Outcome::Fleet(diff) = outcome {
             self.catalog.pass_on_claims(diff, &self.claims);
         }
+        if let Act::Revived { depot, .. } = entry.act {
+            self.note_revival(depot);
+        }
         self.revise(before, is_new_fleet || matches!(entry.act, Act::Revived { .. }));
         if self.catalog.version != before.version {
             (0..self.depots.len() as DepotId).for_each(|depot| self.hold_forgotten_windows(depot, before.version + 1));

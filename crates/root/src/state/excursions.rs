@@ -212,6 +212,9 @@ pub struct ExcursionRecord {
     /// What each retired depot had open when it was let go.
     #[serde(default)]
     suspended: Shared<BTreeMap<DepotId, Suspended>>,
+    /// Where each depot's note was put that the id which it was written on would not find again, by a digest of the note.
+    #[serde(default)]
+    placed_notes: Shared<BTreeMap<u64, ExcursionId>>,
     /// It is made when it is first needed.
     #[serde(skip)]
     by_sensor: OnceLock<BySensor>,
@@ -329,6 +332,9 @@ impl ExcursionRecord {
             self.count -= 1;
         }
         self.pages.retain(|_, page| !page.excursions.is_empty());
+        for digest in Vec::from_iter(self.placed_notes.iter().filter(|it| self.get(*it.1).is_none()).map(|it| *it.0)) {
+            self.placed_notes.remove(&digest);
+        }
     }
 }
 
@@ -389,7 +395,7 @@ impl State {
         self.note_retirements_shown(depot, before);
         self.note_ends_in_look_back(depot);
         self.expire_explanations(Some(depot));
-        self.attach_unmatched_notes(depot, events);
+        self.attach_unmatched_notes(depot, before, events);
     }
 
     /// The same as [`State::list_excursion`] for one that is over. A later run under its rule may be open already.

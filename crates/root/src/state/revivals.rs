@@ -137,11 +137,14 @@ mod tests {
     #[test]
     fn a_revival_moves_no_rows_coverage_back() {
         let mut state = relabelled();
-        state.revive(0, &[(7, T + 7_200_000)]);
         let (time, fleet) = (T + 7_200_000, state.catalog.fleet_version);
         state.depots[0].reported.cursor = Cursor { time, version: fleet, fleet, ..Cursor::START };
-        let answers = state.read_snapshot(&Selection::default(), time, &[]).unwrap().answers().answers;
-        let row = answers[0].rows.iter().find(|row| row.group["kind"] == "old7").unwrap();
-        assert_eq!(row.coverage, BTreeMap::new());
+        state.revive(0, &[(7, time)]);
+        for (later, coverage) in [(0, None), (2000, Some(("d".to_owned(), Some(time))))] {
+            state.depots[0].reported.cursor.time = time + later;
+            let answers = state.read_snapshot(&Selection::default(), time, &[]).unwrap().answers().answers;
+            let row = answers[0].rows.iter().find(|row| row.group["kind"] == "old7").unwrap();
+            assert_eq!(row.coverage, BTreeMap::from_iter(coverage));
+        }
     }
 }

@@ -49,6 +49,9 @@ pub(crate) struct Holds {
     /// Each depot's last coverage before it heard of new sensors, oldest first, for as long as any row is held or it
     /// is looking back.
     before_sensors: Shared<BTreeMap<DepotId, Vec<Covered>>>,
+    /// How far each depot was covered at each revival of its sensors, by the version of that. No cursor shows that a depot has heard of one.
+    #[serde(default)]
+    before_revivals: Shared<BTreeMap<(DepotId, Version), Time>>,
 }
 
 impl Holds {
@@ -61,6 +64,11 @@ impl Holds {
     /// or it is looking back.
     pub fn covered_before(&self, depot: DepotId, added: Version) -> Option<Time> {
         self.before_sensors.get(&depot)?.iter().rev().find(|it| it.version < added).map(|it| it.time)
+    }
+
+    /// How far a depot was covered when its sensors were revived, if that is what this `version` did. Up to there they add nothing to a row that had left them out.
+    pub fn covered_at_revival(&self, depot: DepotId, version: Version) -> Option<Time> {
+        self.before_revivals.get(&(depot, version)).copied()
     }
 
     /// Changes how far held rows cover some depots, given each one's cell and version. It takes new versions after `last`, and
@@ -375,9 +383,16 @@ impl State {
     /// So does the row of a query that it is looking back for.
     fn note_new_sensors(&mut self, depot: DepotId, before: Covered) {
         let (heard, entry) = (before.version + 1..=self.cursor(depot).version, &self.catalog.depots[depot as usize]);
-        let mut versions = entry.sensors.iter().map(|it| it.added).chain(entry.first_revivals.values().map(|it| it.0));
-        if !heard.is_empty() && versions.any(|version| heard.contains(&version)) {
+        if !heard.is_empty() && entry.sensors.iter().any(|it| heard.contains(&it.added)) {
             self.holds.before_sensors.entry(depot).or_default().push(before);
+        }
+    }
+
+    /// Call when the catalog has just revived some of a depot's sensors. Only each one's first revival brings it into rows.
+    pub(super) fn note_revival(&mut self, depot: DepotId) {
+        let (version, covered_to) = (self.catalog.version, self.cursor(depot).time);
+        if self.catalog.depots[depot as usize].first_revivals.values().any(|it| it.0 == version) {
+            self.holds.before_revivals.insert((depot, version), covered_to);
         }
     }
 

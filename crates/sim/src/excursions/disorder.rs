@@ -29,6 +29,15 @@ pub struct Heirs {
     pub share_condition: bool,
 }
 
+/// Log that a depot has done without.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Unread {
+    /// What was logged up to then may have been out of its reach.
+    pub to: Time,
+    /// The times that its source gives for that. A run that is apart from them has no excuse.
+    pub shown: (Time, Time),
+}
+
 /// One rule over one stay.
 pub struct Runs<'a> {
     pub rule: &'a Rule,
@@ -42,8 +51,7 @@ pub struct Runs<'a> {
     pub ended_at: Option<Instant>,
     /// The stay or the rule has ended.
     pub is_over: bool,
-    /// What was logged up to then may have been out of the depot's reach.
-    pub gone_to: Option<Time>,
+    pub unread: Option<Unread>,
     /// The places of an old image's readings under a number whose retirement had been shown, and had cut its run. They begin another.
     pub resumed: &'a [usize],
 }
@@ -125,8 +133,8 @@ impl Runs<'_> {
         twins: &[Shown],
         (heirs, unended): (Heirs, &Runs),
     ) -> Result<Option<Gap>> {
-        let check = |gone_to, resumed| {
-            let [own, unended] = [self, unended].map(|it| Runs { gone_to, resumed, facts: it.facts.clone(), ..*it });
+        let check = |unread, resumed| {
+            let [own, unended] = [self, unended].map(|it| Runs { unread, resumed, facts: it.facts.clone(), ..*it });
             own.check(listed, before, twins, (heirs, &unended))
         };
         if check(None, &[]).is_ok() {
@@ -134,7 +142,7 @@ impl Runs<'_> {
         } else if check(None, self.resumed).is_ok() {
             Ok(Some(Gap::RunResumedByOldImage))
         } else {
-            check(self.gone_to, self.resumed).map(|()| Some(Gap::RunBesideUnreadLog))
+            check(self.unread, self.resumed).map(|()| Some(Gap::RunBesideUnreadLog))
         }
     }
 
@@ -216,7 +224,13 @@ impl Runs<'_> {
 
     /// A gap hides which readings are the neighbours of any that is no newer than its own. It takes the two before a run to show where that begins.
     fn touches_a_gap(&self, run: &Range<usize>) -> bool {
-        self.facts[run.start.saturating_sub(2)..].iter().any(|it| Some(it.1.logged.logged_at) <= self.gone_to)
+        let (Some(Unread { to, shown }), rest) = (self.unread, &self.facts[run.start.saturating_sub(2)..]) else {
+            return false;
+        };
+        let ends_at = self.facts.get(run.end).map_or(Time::MAX, |it| it.1.logged.reading.time);
+        rest[0].1.logged.reading.time <= shown.1
+            && shown.0 <= ends_at
+            && rest.iter().any(|it| it.1.logged.logged_at <= to)
     }
 
     /// The time of the reading that ends a run, unless that is under other labels which the rule reads.
@@ -345,7 +359,7 @@ mod tests {
             since: None,
             ended_at: None,
             is_over,
-            gone_to: None,
+            unread: None,
             resumed: &[],
         };
         let verdict = runs.check(&listed, &Listing::new(), &[], (Heirs::default(), &runs));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use tiertrack_query::Time;
 
-use super::disorder::{Heirs, Listing, Runs};
+use super::disorder::{Heirs, Listing, Runs, Unread};
 use super::{Ruling, Run, Scene, Twins, disorder};
 use crate::clock::DAY;
 use crate::gap::{Gap, Gaps};
@@ -104,7 +104,8 @@ impl Ruling {
         let over_at = |sensor: &Sensor| sensor.retired_in.and_then(|_| self.retired_before_it_began(sensor, truth));
         let sensors = entry.sensors.iter().enumerate();
         let over_at = BTreeMap::from_iter(sensors.map(|(no, sensor)| (entry.first_of_stay(no), over_at(sensor))));
-        let gone_to = self.unread_to(depot, scene).max(self.owed_to(depot));
+        let gone_to = self.unread_to(depot, scene).max(self.owed_to(depot, scene));
+        let unread = gone_to.zip(self.trails[depot].unread.times()).map(|(to, shown)| Unread { to, shown });
         let trail = &mut self.trails[depot];
         trail.listings.resize_with(truth.stays.len(), Default::default);
         let is_promised = trail.heard_at.is_some() && !trail.was_left_out;
@@ -128,7 +129,7 @@ impl Ruling {
                     || stay.breaks < truth.breaks.len()
                     || scene.released >> depot & 1 == 1
                     || numbers.all(|no| entry.sensors[no].retired_in.is_some_and(|version| version <= fleet));
-                let state = Some((stay.by_time.len(), is_over, gone_to));
+                let state = Some((stay.by_time.len(), is_over, unread));
                 if std::mem::replace(checked, state) != state || *before != own || scene.is_at_rest {
                     let is_under_it = |Fact { logged, .. }: &Fact| {
                         self.until.is_none_or(|until| logged.logged_at <= until)
@@ -146,7 +147,7 @@ impl Ruling {
                     };
                     let resumed = Vec::from_iter(all.iter().filter(|it| is_resumed(it.1)).map(|it| it.0));
                     let (rule, sensors) = (&self.rule, &entry.sensors[..]);
-                    let runs = Runs { rule, sensors, facts, since, ended_at, is_over, gone_to, resumed: &resumed };
+                    let runs = Runs { rule, sensors, facts, since, ended_at, is_over, unread, resumed: &resumed };
                     let twins = twins.range((stay.first_number, 0)..=(stay.first_number, Time::MAX));
                     let twins = Vec::from_iter(twins.flat_map(|it| it.1).copied());
                     let unended = Runs { facts: all, ..runs };

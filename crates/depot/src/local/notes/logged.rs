@@ -124,9 +124,10 @@ impl Notes {
         }
         let mut found = Vec::from_iter(found.into_values());
         found.sort_by_key(|it| it.note.acknowledgement.at);
+        self.is_unsaved |= !found.is_empty();
         for kept in found {
             let under = kept.note.excursion.clone();
-            self.is_unsaved |= kept.file_in(all, under);
+            kept.file_in(all, under);
         }
     }
 

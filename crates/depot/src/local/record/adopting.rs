@@ -2,7 +2,7 @@
 //!
 //! The one thing that they cannot do is silence a siren. An excursion that is open here, and under no id there, stays open.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use tiertrack_protocol::lists::{Entry, Key};
@@ -86,6 +86,10 @@ impl Record {
 
     pub fn rule_of(&self, id: &str) -> Option<RuleId> {
         self.0.iter().find(|(_, it)| it.id == id && !it.may_repeat).map(|(key, _)| key.1)
+    }
+
+    pub fn rules_by_id(&self) -> HashMap<&str, RuleId> {
+        self.0.iter().filter(|it| !it.1.may_repeat).map(|(key, it)| (&*it.id, key.1)).collect()
     }
 
     /// The id that a note's run has under the note's version of its rule, unless the note is filed under that.

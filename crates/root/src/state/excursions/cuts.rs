@@ -3,6 +3,7 @@
 use tiertrack_protocol::Cursor;
 use tiertrack_query::{DepotId, ExcursionEvent, Relabels, Sensor, SensorNo, Stage, Time};
 
+use super::merging::Run;
 use super::{ExcursionId, Report};
 use crate::State;
 
@@ -23,6 +24,20 @@ impl State {
         }
         self.cut_outlasting(report, events);
         self.cut_overtaken(depot, relabels);
+    }
+
+    /// A change of fleet cuts a run when some disk hears of it. Another disk may have read on before then, and its readings begin this run.
+    /// They are newer than all of the first, which therefore ends no later than they begin.
+    pub(super) fn cut_before_resumed_run(&mut self, run: Run) {
+        let (start, sensors) = (run.id.start, &self.catalog.depots[run.id.depot as usize].sensors);
+        if self.is_as_release_0_5() || run.numbers.last().is_none_or(|&no| sensors[usize::from(no)].retired.is_none()) {
+            return;
+        }
+        for id in self.excursions.overlapping(run, start + 1) {
+            if id.start < start && self.excursions.get(id).is_some_and(|it| it.is_cut) {
+                self.excursions.amend(id).end = Some(start);
+            }
+        }
     }
 
     /// The numbers that a sensor's runs under a rule go on through.

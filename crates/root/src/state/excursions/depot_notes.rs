@@ -7,14 +7,18 @@
 //! A note may be on a run that is not listed, as when its sensor had moved and its readings have yet to count at the new depot. The
 //! audit log shows it, and it is kept until its run is listed. So is one that was written just after an edit of a rule, on a run that
 //! the new version has yet to confirm. Meanwhile it is on the excursion that the edit has cut.
+//!
+//! **Under each version of a rule, a note is placed once.** Late readings may change which excursion its id and times lead to, so where it went is kept.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::Act;
 use tiertrack_protocol::notes::DepotNote;
 use tiertrack_protocol::relay::Outcome;
+use tiertrack_protocol::signing::hash_of;
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_query::{DepotId, ExcursionEvent};
@@ -30,6 +34,12 @@ const MOST_UNMATCHED_BYTES: usize = 1 << 16;
 const DAY: Duration = Duration::from_secs(86_400);
 /// What a note's entry in the audit log takes beside its words.
 const ENTRY_BYTES: usize = 100;
+
+/// Of what is the same each time that it is sent.
+fn digest_of(note: &DepotNote) -> u64 {
+    let hash = hash_of(&(&note.excursion, note.rule_id, &note.acknowledgement));
+    u64::from_le_bytes(*hash.first_chunk().expect("it has 32 bytes"))
+}
 
 impl Excursion {
     /// Whether a depot showed it as explained or as over, and late readings have since undone that.
@@ -153,6 +163,11 @@ impl State {
         let place =
             |notes: &[Arc<Acknowledgement>]| notes.iter().rposition(|it| it.at <= given.at).map_or(0, |it| it + 1);
         self.excursions.list_note(id, given.clone().into(), place);
+        let is_named =
+            note.rule_id.is_none_or(|it| it == id.rule) && self.excursions.text_of(&self.catalog, id) == note.excursion;
+        if !is_named && !self.is_as_release_0_5() {
+            self.excursions.placed_notes.insert(digest_of(note), id);
+        }
         self.judge_depot_note(id, note, Weight::Taken);
     }
 
@@ -197,9 +212,12 @@ impl State {
     }
 
     /// Call once a depot's events have been taken.
-    pub(super) fn attach_unmatched_notes(&mut self, depot: DepotId, events: &[ExcursionEvent]) {
+    pub(super) fn attach_unmatched_notes(&mut self, depot: DepotId, before: Cursor, events: &[ExcursionEvent]) {
         let sensors = &self.catalog.depots[depot as usize].sensors;
         let names = events.iter().filter_map(|event| Some(&sensors.get(usize::from(event.sensor))?.name));
+        // Pending readings may go on with an open run, which is no event.
+        let may_have_counted = before.pending > 0 && !self.excursions.unmatched_notes.is_empty();
+        let names = names.chain(sensors.iter().take_while(|_| may_have_counted).map(|it| &it.name));
         for name in BTreeSet::from_iter(names.filter(|&it| self.excursions.unmatched_notes.contains_key(it)).cloned()) {
             let mut kept = self.excursions.unmatched_notes.remove(&name).unwrap_or_default();
             kept.retain(|(made_at, note)| {
@@ -216,24 +234,31 @@ impl State {
         }
     }
 
-    /// The excursion with a note's id, or else the one that has the same run. If the roots have that in parts, it is the part that has this note already, or else its start.
-    /// Also whether it has that id, under the note's version of the rule.
+    /// The excursion that a note has been put on, or else the one with its id, or else the one that has the same run. Of that run's parts, it is the one with its start.
+    /// Also whether it is one of the first two, under the note's version of the rule. No later report can then change it.
     fn subject_of(&self, depot: DepotId, note: &DepotNote) -> Option<(ExcursionId, bool)> {
         let (record, places) = (&self.excursions, self.catalog.places_of([&*note.sensor]));
         let had_it_until = places.iter().filter(|it| it.0 == depot).filter_map(|it| record.retired_at.get(it)).max();
         let rules = || record.rules.iter().filter(|it| it.1.name == note.rule);
         let ids = places.iter().flat_map(|&(at, no)| rules().flat_map(move |(&rule, _)| record.of_track(at, no, rule)));
+        let placed_on = record.placed_notes.get(&digest_of(note));
         let fits = ids.filter_map(|id| {
             let it = record.get(id)?;
-            let extent = it.extent(id);
-            if id.depot != depot && had_it_until < Some(&extent.start.max(note.acknowledgement.at - CLOCK_TOLERANCE)) {
+            let (extent, is_placed) = (it.extent(id), placed_on == Some(&id));
+            let began_after_it_left = had_it_until < Some(&extent.start.max(note.acknowledgement.at - CLOCK_TOLERANCE));
+            if id.depot != depot && began_after_it_left && !is_placed {
                 return None;
             }
             let is_named = id.start <= note.to && record.text_of(&self.catalog, id) == note.excursion;
             let has_its_rule = note.rule_id.is_none_or(|rule| rule == id.rule);
-            (is_named || extent.overlaps(note.from, note.to.max(note.from + 1))).then_some((
-                is_named && has_its_rule,
+            // An open one may only seem to reach the note's run, since the reading that ends it is pending too.
+            let cursor = self.cursor(id.depot);
+            let is_uncounted = cursor.pending > 0 && cursor.newest < note.from && !self.is_as_release_0_5();
+            let has_its_run = extent.overlaps(note.from, note.to.max(note.from + 1)) && !is_uncounted;
+            (is_placed || is_named || has_its_run).then_some((
+                (is_placed || is_named) && has_its_rule,
                 has_its_rule,
+                is_placed,
                 is_named,
                 !self.is_as_release_0_5() && it.notes().any(|listed| *listed == note.acknowledgement),
                 id.depot == depot,

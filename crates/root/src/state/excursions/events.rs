@@ -94,6 +94,9 @@ impl State {
                 id.rule == rule_id && numbers.contains(&id.sensor) && is_within && !*is_cut
             };
             ended_repeats.extract_if(.., has_part).for_each(|repeat| self.list_unless_repeat(repeat));
+            if matches!(stage, Stage::Confirmed(_)) && at > before.time && before.looking_back.is_none() {
+                self.cut_before_resumed_run(run);
+            }
             let overlapped = self.excursions.overlapping(run, run.end.limit());
             let holds = |(_, it): (_, &super::Excursion)| it.is_withdrawn();
             if overlapped.is_empty() && self.excursions.anchored_in(run, run.id.start..run.end.limit()).any(holds) {

@@ -92,6 +92,43 @@ fn a_note_that_comes_again_stays_on_the_part_of_its_run_that_has_it() {
     assert_eq!(Vec::from_iter(notes), [(at(40), 1), (at(10), 0)]);
 }
 
+/// The start in the id of each excursion that has notes, once for each.
+fn noted(state: &State) -> Vec<Time> {
+    state.excursions().newest_first(None, false).flat_map(|(id, it)| it.notes().map(move |_| id.start)).collect()
+}
+
+/// The roots place it by its times. Late readings then split that run, and the note's own times and id lead to the new part.
+#[test]
+fn a_note_that_comes_again_stays_where_it_was_placed_though_its_id_or_its_times_now_lead_elsewhere() {
+    for excursion in [format!("{}-0-0-0", at(40)), "another disk's".into()] {
+        let (mut state, note) = (founded(), DepotNote { excursion, rule_id: Some(0), ..depot_note(40, 70) });
+        report(&mut state, 0, 80, &[event(80, Stage::Found { start: at(10), end: RunEnd::At(at(75)) })]);
+        assert_eq!(state.take_depot_note(0, &note), Outcome::Taken);
+        let run = |start, end| Stage::Run { start: at(start), end: RunEnd::At(at(end)), proof: RunProof::Sure };
+        let split = [Stage::Restated { from: at(0), to: at(80), is_split: true }, run(10, 20), run(40, 75)];
+        report(&mut state, 0, 90, &split.map(|stage| event(90, stage)));
+        assert!(state.excursions.ids_of(&state.catalog, &[format!("{}-0-0-0", at(40))]).is_ok());
+        assert_eq!(state.take_depot_note(0, &note), Outcome::Taken);
+        assert_eq!(noted(&state), [at(10)], "{}", note.excursion);
+    }
+}
+
+/// Its depot shows that the open excursion has ended and another has begun, by readings that wait for its clock.
+#[test]
+fn a_note_on_a_run_of_pending_readings_goes_to_no_open_excursion_until_those_have_counted() {
+    let two_runs = [event(90, Stage::Ended(at(30))), event(90, Stage::Confirmed(at(40)))];
+    for (events, start) in [(&two_runs[..], 40), (&[], 10)] {
+        let (mut state, note) = (founded(), depot_note(40, 70));
+        let cursor = &mut state.depots[0].reported.cursor;
+        (cursor.pending, cursor.newest) = (50, at(20));
+        report(&mut state, 0, 80, &[event(20, Stage::Confirmed(at(10)))]);
+        assert_eq!((state.take_depot_note(0, &note), noted(&state)), (Outcome::Taken, vec![]));
+        state.depots[0].reported.cursor.newest = at(85);
+        report(&mut state, 0, 90, events);
+        assert_eq!(noted(&state), [at(start)]);
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 struct Story {
     warm: Range<Time>,

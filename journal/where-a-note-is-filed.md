@@ -1,0 +1,56 @@
+# Where a note is filed decides nothing
+
+**Status.** It stands.
+
+It amends [notes in the log](notes-in-the-log.md), and closes the case that [an outside check](runs/outside-check-of-0.6.md#a-note-was-listed-on-two-excursions) left.
+
+## The problem
+
+Of 4,000 new seeds, two lost a note at a depot. Their plans, under other timings, failed in three more ways. All five shared one state: the id that a note is *filed* under.
+That was worked out from whichever list there was at the moment, and things that could not be undone were then decided by it.
+
+| A list that was | Had a note filed under | And then |
+|---|---|---|
+| An old image's, before it had read the rest of its log | A run that was open in the image, and so overlapped everything later | A note there in the same words made it a repeat, and it was dropped for good |
+| The same | The same | A new note on that run, in those words, was taken for a repeat and never sent |
+| Without the runs of pending readings | The open excursion before them, whose ending reading was pending too | It stayed there, so the siren of the run that it was written on was not hushed |
+| The roots', likewise | The same | It stopped the wrong page, or was taken for a copy |
+| The roots', before a split | The part that overlapped it | It came again, and went to the other part too |
+
+## The decision
+
+**At a depot, filing is a view.** It is worked out in one place, from a list that is whole, whenever that or the notes change. It drops nothing: repeats are left out only as notes are shown.
+A new note repeats only one that was written on the same id.
+
+**At the roots, a note is placed once under each version of a rule.** If its id would not find that place again, the roots keep it, by a digest of the note.
+While a depot has pending readings and nothing as new as the note's run has counted, only the id can place the note. It waits among those that are not listed.
+
+| Option | Why not |
+|---|---|
+| The roots prefer any part that has the same words and date | One request may put a note on two excursions that overlap |
+| The roots move a note when a part with its id turns up | A note that has stopped one page would have to start it again. The contract has notes stay, and the new part page |
+| A flag in the note, that its run was pending | Exact even if another sensor has counted newer readings. But notes are in the signed history, and the cursor shows the usual case |
+
+What is left: if another sensor at that depot has counted newer readings, a note on a pending run can still go to its sensor's open excursion. The new run then pages.
+
+## The judge
+
+It counted a note's copies only on the id that it was written on. It now also demands that, under each version of a rule, a note is on no more excursions than it was written on, at any depot.
+It lets a note be on another part than the one with its id, but only if that part was listed first and has this very note.
+
+## The other seeds of the same sweep
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 8101477, 8103637: a depot and the roots differ on what is open | The judge. The roots' time was an hour slow, and has ten minutes to step. True readings were pending meanwhile, and the siren rightly went by them. The judge gave up after seven | Its wait begins once no step is owed. It still demands equality |
+| 8103673: a depot's list is not the roots' | Under a low limit, a long answer spent the credit for the next question of a comparison. That timed out, and the comparison began afresh, for ever | A question that times out is asked again, and the rest is kept |
+| 7400243: a true run is listed twice | A clone heard of a relabel, which cut the run then. The other disk's readings from before that time began the second part, which overlapped the first | The first is cut where the second begins |
+| 8101108: a row is out of bound | A retired depot turned up, and its sensors were revived for a new sliding query. Rows took a revival for a new sensor, of which a depot "has not heard" until its cursor has that version. But no layout has a revival's version, so the row claimed the depot's coverage before that had filled it in | The roots keep how far the depot was covered at the revival, and a row claims that until the depot is in it |
+
+To put the revival's version into the layout would have been the smaller idea. But hubs work a layout's version out from its parts, so that needs a field on the wire, and would change digests that stored logs rest on.
+
+## A second reading of the excuse for an owed recheck
+
+It was laxer than the guide in two ways. It took the depot's word that log had been lacked, and it excused every earlier run of every sensor, whatever times the source gave.
+Now a disk must have had that gap and asked for it, and the run, with the two readings before it, must reach into `unread`. The second also holds for log that was out of reach.
+A holder also had 45 s to come within reach, where the contract gives 30. It now has 30.
