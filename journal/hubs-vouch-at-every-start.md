@@ -54,6 +54,19 @@ Three seeds had stopped failing after changes to the simulator alone. Someone wh
 
 The plan of 7400179 misstates nothing under 24 timings, and in 5 of the 8 that were read the query is put at the second load. Under 2 a depot is stale 30 s after the second loss, as it was under 3 before. That was not traced, and is kept as an open plan.
 
+A third went the other way. Seed 8101025 took a backup of roots that had been founded anew while their vault was away. The vault's state then replaced theirs, so the backup's epoch was in no history, and its restore rightly barred changes.
+Real roots give no backup before they have read the vault, which the same test of real processes now holds. So the simulator takes none either.
+
+## An image goes on as a new group
+
+An old image that hubs had vouched for kept its group in the vault. When the vault came back with the lost roots' later objects, the image wrote beside them and called that whole, though a load gave the lost roots' state. With more reigns there, it called the vault another's for good.
+
+| Option | Outcome |
+|---|---|
+| A new group at each epoch | The vault may return before the hub that knows better. And a group cannot change under a leader's batches |
+| Make the image an heir, as a restore is | It would take over any network's vault |
+| **A new group at each reboot that the vault has not vouched for,** which may take over only its former groups' objects, and only once a hub has linked | Chosen. It covers an image from a gap, a doubt or a load too |
+
 ## A second reading
 
 Someone who wrote none of this agreed with the limit. The roots and every hub in reach have the same bytes in both runs, so only a hub that is away can tell, and waiting for all of those would break promise 6 whenever one is dead.

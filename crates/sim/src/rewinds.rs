@@ -221,7 +221,8 @@ impl Rewinds {
         let is_fault = matches!(step, Step::Backup | Step::Restore(_) | Step::StartAnew | Step::Fault(_));
         #[cfg(test)]
         let is_fault = is_fault || matches!(step, Step::Hush(_));
-        if !is_fault && !self.await_history()? || matches!(step, Step::Backup) && !self.is_first_founding() {
+        let may_back_up = self.is_first_founding() && self.world.control.gives_backups();
+        if !is_fault && !self.await_history()? || matches!(step, Step::Backup) && !may_back_up {
             return self.run_for(millis);
         }
         match step {

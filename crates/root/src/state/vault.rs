@@ -72,7 +72,7 @@ pub enum VaultStep {
 pub(crate) enum Title {
     #[default]
     None,
-    /// They were restored, and no hub has linked. It may be a rehearsal, beside roots that still use the vault.
+    /// They were restored or may have been, and no hub has linked. It may be a rehearsal, beside roots that still use the vault.
     Unproven,
     /// Their disks may be old copies, and the vault may have all that those lack.
     Doubted,
@@ -96,6 +96,9 @@ pub(super) struct VaultRecord {
     writer: (u64, u64),
     /// These roots were restored, and have yet to take the vault over from those that were lost.
     is_heir: bool,
+    /// The groups that these disks wrote as, before a reboot that the vault has not vouched for. If the disks are old copies, then the
+    /// roots that they were copied from went on as one of those. So they go on as a new group, which takes the vault over.
+    former_groups: BTreeSet<u64>,
     /// Some roots of this network have had a vault, or may have.
     was_used: bool,
     vouching: Vouching,
@@ -168,10 +171,16 @@ impl State {
     pub(crate) fn title_to_the_vault(&self) -> Title {
         match self.vault.is_heir {
             _ if self.doubted_place().is_some() => Title::Doubted,
+            false if self.vault.former_groups.is_empty() => Title::None,
+            _ if self.restore.shown.is_empty() => Title::Unproven,
             false => Title::None,
-            true if self.restore.shown.is_empty() => Title::Unproven,
             true => Title::Heir,
         }
+    }
+
+    /// What these have written is the roots' own to take over.
+    pub(crate) fn former_vault_groups(&self) -> &BTreeSet<u64> {
+        &self.vault.former_groups
     }
 
     /// While the vault is whole this changes nothing but the reign, so whoever replays the log needs no more than that.
@@ -181,7 +190,9 @@ impl State {
         if self.restore.origin == Origin::Founding && self.ticks == 0 {
             self.vault.quorum.note_founding();
         }
-        let is_new = standing == Standing::Unread || writer.0 == 0;
+        let may_be_a_copy = self.has_yet_to_ask_hubs() && standing != Standing::Whole;
+        self.vault.former_groups.extend(group.and(Some(writer.0)).filter(|&own| may_be_a_copy && own > 0));
+        let is_new = standing == Standing::Unread || writer.0 == 0 || may_be_a_copy;
         self.vault.writer = (group.filter(|_| is_new).map_or(writer.0, |it| it.max(writer.0 + 1)), writer.1 + 1);
         match (standing, group) {
             (Standing::Whole | Standing::Loaded { .. }, Some(_)) => {}
@@ -218,6 +229,7 @@ impl State {
             VaultStep::EndOfDoubt => self.stop_doubting_the_disk(),
             VaultStep::Whole => {
                 (self.vault.standing, self.vault.failure, self.vault.is_heir) = (Standing::Whole, None, false);
+                self.vault.former_groups.clear();
                 self.review_restore();
             }
         }

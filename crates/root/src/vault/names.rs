@@ -11,7 +11,7 @@ pub const FOLDERS: [&str; 2] = ["state", "log"];
 /// A place in the roots' log. A later one is greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
-    /// Names one group of roots, from its founding or restore. It is the time of that, unless the vault has a later one.
+    /// Names one group of roots, from its founding, its restore or a reboot in doubt. It is the time of that, unless the vault has a later one.
     pub group: u64,
     /// Counts the leaders and the gaps. Only one run of commands is ever written under each.
     pub reign: u64,

@@ -10,7 +10,7 @@
 //!
 //! Writes overlap, so a command waits for one write, and not for those before it as well.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tiertrack_protocol::time::{Duration, Mono};
 
@@ -114,6 +114,7 @@ pub struct Shipper<T> {
     applied: Position,
     standing: Standing,
     title: Title,
+    former_groups: BTreeSet<u64>,
     /// `NEVER` while a listing, or what follows from it, is under way.
     survey_at: Mono,
     is_trimming: bool,
@@ -149,6 +150,7 @@ impl<T> Shipper<T> {
             applied: state.vault_position(),
             standing: state.vault(),
             title: state.title_to_the_vault(),
+            former_groups: state.former_vault_groups().clone(),
             survey_at: now,
             is_trimming: false,
             retry: RETRY.0,
@@ -261,7 +263,8 @@ impl<T> Shipper<T> {
         if is_anothers && self.title == Title::Unproven {
             return self.fail(now, "these roots leave it to those that wrote it, until a hub has linked".into());
         }
-        if is_anothers && self.title == Title::None || contents.end().writer() > self.writer {
+        let is_strange = is_anothers && state.is_some_and(|it| !self.former_groups.contains(&it.group));
+        if is_strange && self.title == Title::None || contents.end().writer() > self.writer {
             return self.fail(now, "other roots have written to it. Give these an empty one of their own".into());
         }
         if self.mode == Mode::Behind {

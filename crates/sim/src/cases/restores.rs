@@ -43,6 +43,16 @@ fn roots_that_start_anew_after_a_relabel_count_what_was_logged_under_both_labels
 }
 
 #[test]
+fn no_backup_is_of_a_state_that_the_vault_goes_on_to_replace() {
+    let [down, well] = [VaultFault::Down, VaultFault::Well].map(|fault| Fault(Action::SetVault { fault }));
+    let mut rewinds = Rewinds::with_vault(0, false, Some(20)).unwrap();
+    for step in [down, StartAnew, Backup, well, relabel(1), down, relabel(0), Restore(0), well] {
+        rewinds.after(step, 8000).unwrap();
+    }
+    rewinds.come_to_rest().unwrap();
+}
+
+#[test]
 fn restoring_an_older_backup_and_then_a_newer_one_neither_merges_nor_misses_excursions() {
     play(&[relabel(1), Backup, relabel(0), Backup, Restore(1), Restore(0), Restore(1)]).come_to_rest().unwrap();
 }

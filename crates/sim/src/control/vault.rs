@@ -145,6 +145,11 @@ impl ControlRoom {
         self
     }
 
+    /// Restored roots refuse every request until they have read the vault, whose state may yet replace theirs.
+    pub fn gives_backups(&self) -> bool {
+        self.vault.as_ref().is_none_or(|it| it.restored.is_none())
+    }
+
     pub fn is_about_to_leave_the_vault(&self) -> bool {
         self.proposed.iter().any(|it| is_gap(&it.command))
     }

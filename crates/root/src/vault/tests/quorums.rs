@@ -148,3 +148,44 @@ fn a_founding_counts_at_once_and_answers_when_over_half_the_hubs_have_linked_or_
         assert!(!rig.state.withholds_answers(), "{hubs} {gives_up}");
     }
 }
+
+#[test]
+fn an_old_image_that_went_on_without_its_vault_calls_it_whole_only_once_it_has_their_state() {
+    for (elections, is_epoch_first) in [(0, true), (1, true), (1, false), (3, true)] {
+        let mut lost = running(3);
+        let image = copy(&lost.state);
+        (0..elections).for_each(|_| (lost.elect(), lost.run(100)).1);
+        lost.run(200_000);
+        let mut rig = rebooted(&image, None);
+        (0..2).for_each(|hub| rig.link(hub, false));
+        if is_epoch_first {
+            rig.link(2, true);
+            rig.link(0, false);
+        }
+        (rig.store, rig.delay) = (lost.store, Some(5));
+        rig.run(30_000);
+        rig.link(2, true);
+        assert_eq!(rig.state.vault(), Standing::Whole, "{elections}: {:?}", rig.state.vault_failure());
+        let (loaded, is_whole) = rig.store.load().unwrap();
+        assert!(is_whole && loaded.awaits_an_operator(), "{elections}: the vault gives the lost roots' state");
+    }
+}
+
+#[test]
+fn an_old_image_takes_over_no_other_networks_vault_nor_its_own_before_a_hub_has_linked() {
+    let (own, mut other) = (running(1), founded_at(2));
+    other.apply(Command::Vault(VaultStep::Reign { group: Some(3) }));
+    let mut other = Rig::new(other, Store::default(), 5);
+    other.run(3000);
+    for (store, has_a_hub) in [(own.store.clone(), false), (other.store, true)] {
+        let mut rig = rebooted(&own.state, None);
+        if has_a_hub {
+            rig.link(0, false)
+        } else {
+            give_up(&mut rig, "h")
+        }
+        (rig.store, rig.delay) = (store.clone(), Some(5));
+        rig.run(30_000);
+        assert!(rig.store.0 == store.0 && rig.state.vault_failure().is_some(), "{has_a_hub}");
+    }
+}

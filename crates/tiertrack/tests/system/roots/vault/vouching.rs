@@ -115,6 +115,7 @@ fn a_restored_root_leaves_its_history_file_alone_until_it_has_read_the_vault() {
         await_refusal(&network, "vault is not a folder");
         std::thread::sleep(Duration::from_secs(1));
         assert!(fs::read(&file).unwrap() == before);
+        assert_eq!(refusal(network.api("r1").get("/api/v1/backup")), 503, "no history will have this epoch");
     }
     fs::rename(&away, &vault).unwrap();
     network.await_snapshot("it answers, with no epoch", |_| true);
