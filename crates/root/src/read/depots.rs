@@ -55,13 +55,19 @@ pub(super) struct SilentSensor {
     shown_from: Time,
 }
 
+type Pages = Shared<Vec<Shared<Vec<Arc<DepotView>>>>>;
+
 /// By depot id.
-#[derive(Clone, Default)]
-pub(super) struct DepotViews(Shared<Vec<Shared<Vec<Arc<DepotView>>>>>);
+#[derive(Clone)]
+pub(super) enum DepotViews {
+    All(Pages),
+    /// In order. These keep no other depot's alive.
+    Few(Arc<[(DepotId, Arc<DepotView>)]>),
+}
 
 #[derive(Default)]
 pub(super) struct DepotTable {
-    pub views: DepotViews,
+    pages: Pages,
     /// The depots in the fleet, by the epoch of the leader that they last confirmed in to.
     pub by_leader: BTreeMap<u64, BTreeSet<DepotId>>,
     /// Those in the fleet whose cursors are [`tiertrack_protocol::LeftOut`].
@@ -71,6 +77,10 @@ pub(super) struct DepotTable {
 }
 
 impl DepotTable {
+    pub fn views(&self) -> DepotViews {
+        DepotViews::All(self.pages.clone())
+    }
+
     pub fn follow(&mut self, state: &State) {
         let since = self.versions.filter(|it| it.1 == state.catalog.version).map(|it| it.0);
         match since.and_then(|version| state.depots_changed_since(version)) {
@@ -85,7 +95,7 @@ impl DepotTable {
 
     /// The depot is one that it has, or the next.
     fn copy(&mut self, state: &State, id: DepotId) {
-        let (pages, place) = (&mut *self.views.0, id as usize);
+        let (pages, place) = (&mut *self.pages, id as usize);
         pages.resize_with(pages.len().max(place / PAGE + 1), Shared::default);
         let page = &mut *pages[place / PAGE];
         let old = page.get(place % PAGE);
@@ -110,11 +120,27 @@ impl DepotTable {
 
 impl DepotViews {
     pub fn len(&self) -> usize {
-        self.0.last().map_or(0, |last| (self.0.len() - 1) * PAGE + last.len())
+        match self {
+            DepotViews::All(pages) => pages.last().map_or(0, |last| (pages.len() - 1) * PAGE + last.len()),
+            DepotViews::Few(views) => views.len(),
+        }
+    }
+
+    /// `depots` are in order.
+    pub fn only(&self, depots: &[DepotId]) -> DepotViews {
+        DepotViews::Few(depots.iter().filter_map(|&id| Some((id, self.shared(id as usize)?.clone()))).collect())
     }
 
     pub fn get(&self, place: usize) -> Option<&DepotView> {
-        Some(self.0.get(place / PAGE)?.get(place % PAGE)?)
+        self.shared(place).map(Arc::as_ref)
+    }
+
+    #[inline]
+    fn shared(&self, place: usize) -> Option<&Arc<DepotView>> {
+        match self {
+            DepotViews::All(pages) => pages.get(place / PAGE)?.get(place % PAGE),
+            DepotViews::Few(views) => Some(&views[views.binary_search_by_key(&place, |it| it.0 as usize).ok()?].1),
+        }
     }
 }
 
@@ -122,7 +148,7 @@ impl Index<usize> for DepotViews {
     type Output = DepotView;
 
     fn index(&self, place: usize) -> &DepotView {
-        &self.0[place / PAGE][place % PAGE]
+        self.get(place).expect("only the depots that were selected are read")
     }
 }
 

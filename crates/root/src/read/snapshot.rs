@@ -172,7 +172,7 @@ impl Reader {
             catalog: state.catalog.clone(),
             index: state.index.clone(),
             throttled: Vec::new(),
-            depots: self.0.views.clone(),
+            depots: self.0.views(),
             only: only.or_else(|| Some(scope.as_ref()?.depots.clone())),
             scope,
         };

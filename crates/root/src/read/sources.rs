@@ -41,6 +41,12 @@ impl Sources {
         self.time
     }
 
+    /// A copy to keep until the next. If only some depots were asked for, it has nothing of the others.
+    pub fn kept(&self) -> Sources {
+        let depots = self.only.as_ref().map_or_else(|| self.depots.clone(), |only| self.depots.only(only));
+        Sources { depots, ..self.clone() }
+    }
+
     /// The most bytes that it comes to hold by itself, once every depot has reported again.
     pub fn size(&self) -> usize {
         self.depots.len() * size_of::<DepotView>()

@@ -59,7 +59,24 @@ impl Page {
     pub fn get(&self, group: u32) -> Option<Span> {
         match self {
             Page::Split(parts) => parts.get(&(group / MOST_IN_PAGE))?.get(group),
-            page => page.spans().get(&group).copied(),
+            Page::Open(spans) => spans.get(&group).copied(),
+            Page::Packed(bytes) => {
+                Page::rows(bytes).find(|row| row.0 >= group).filter(|row| row.0 == group).map(|row| row.1)
+            }
+        }
+    }
+
+    /// Visits those of some groups that it has, and reads no part that has none of them. They are in order.
+    pub fn each_of(&self, groups: &[u32], visit: &mut impl FnMut(u32, Span)) {
+        let Page::Split(parts) = self else {
+            let spans = self.spans();
+            return groups
+                .iter()
+                .filter_map(|it| spans.get_key_value(it))
+                .for_each(|(&group, &span)| visit(group, span));
+        };
+        for groups in groups.chunk_by(|a, b| a / MOST_IN_PAGE == b / MOST_IN_PAGE) {
+            parts.get(&(groups[0] / MOST_IN_PAGE)).into_iter().for_each(|part| part.each_of(groups, visit));
         }
     }
 
@@ -104,9 +121,20 @@ impl Page {
     }
 
     fn unpack(bytes: &[u8]) -> BTreeMap<u32, Span> {
-        let rows: Vec<(u32, i128, i128, i64)> = postcard::from_bytes(bytes).expect("only `pack` writes a page");
-        super::work::count(rows.len());
-        rows.into_iter().map(|(group, low, width, count)| (group, Span { low, high: low + width, count })).collect()
+        let spans = BTreeMap::from_iter(Page::rows(bytes));
+        super::work::count(spans.len());
+        spans
+    }
+
+    /// In order of group.
+    fn rows(bytes: &[u8]) -> impl Iterator<Item = (u32, Span)> {
+        let (count, mut rest) = postcard::take_from_bytes::<usize>(bytes).expect("only `pack` writes a page");
+        (0..count).map(move |_| {
+            let (row, more) = postcard::take_from_bytes(rest).expect("only `pack` writes a page");
+            let (group, low, width, count): (u32, i128, i128, i64) = row;
+            rest = more;
+            (group, Span { low, high: low + width, count })
+        })
     }
 }
 
@@ -253,6 +281,9 @@ mod tests {
         ledger.add(cell(700), 0, Fold::Sum, Span::exact(1));
         assert_eq!(crate::state::work::take(), MOST_IN_PAGE as usize);
         assert_eq!(ledger.get(Key { id: cell(700), window: Some(0) }), Some(Span::exact(701)));
+        let mut found = Vec::new();
+        ledger.page(0, 0).unwrap().each_of(&[5, 6, 700, 3000], &mut |group, span| found.push((group, span.low)));
+        assert_eq!((found, crate::state::work::take()), (vec![(5, 5), (6, 6), (700, 701)], 256 + 3000 % 256));
         let expected = (0..3000).map(|group| (group, Span::exact(i128::from(group) + i128::from(group == 700))));
         assert_eq!(*ledger.page(0, 0).unwrap().spans(), expected.collect());
     }

@@ -15,7 +15,7 @@ const NO_SUCH_PATH: &str = "this node has no such path; a depot takes readings a
     /write with no database to create, and a root gives the answers";
 
 /// A refusal, for a handler to return.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ApiError {
     pub status: StatusCode,
     pub message: String,

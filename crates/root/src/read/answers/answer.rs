@@ -153,13 +153,9 @@ impl View<'_> {
             windows.binary_search(&key.window).into_iter().for_each(|window| add(window, key.id.group, span));
         }
         for (window, page) in pages.iter().enumerate().filter_map(|(window, page)| Some((window, page.as_ref()?))) {
-            let page = page.spans();
             match &query_view.cells {
-                None => page.iter().for_each(|(&cell, &span)| add(window, cell, span)),
-                Some(cells) => cells
-                    .iter()
-                    .filter_map(|it| page.get_key_value(it))
-                    .for_each(|(&cell, &span)| add(window, cell, span)),
+                None => page.spans().iter().for_each(|(&cell, &span)| add(window, cell, span)),
+                Some(cells) => page.each_of(cells, &mut |cell, span| add(window, cell, span)),
             }
         }
         spans

@@ -21,6 +21,8 @@ use super::memory::{Lease, Pool};
 const GZIP_HEADER: &[u8] = &[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 /// An empty block that is marked as the last.
 const LAST_BLOCK: [u8; 2] = [3, 0];
+/// A shorter text, as of a view in which nothing has changed, is a stored block. An encoder clears 300 kB before it begins.
+const WORTH_DEFLATING: usize = 200;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Coding {
@@ -55,6 +57,11 @@ impl Piece {
             return Piece { bytes: pool.keep_bytes(text), checksum };
         }
         checksum.update(&text);
+        if text.len() < WORTH_DEFLATING {
+            let length = text.len() as u16;
+            let stored = [&[0][..], &length.to_le_bytes(), &(!length).to_le_bytes(), &text].concat();
+            return Piece { bytes: pool.keep_bytes(stored), checksum };
+        }
         let mut encoder = DeflateEncoder::new(Vec::new(), Compression::new(2));
         encoder.write_all(&text).and_then(|()| encoder.flush()).expect("a vector takes any bytes");
         // Taken from under the encoder, which would otherwise end the stream.

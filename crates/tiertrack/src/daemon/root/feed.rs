@@ -53,6 +53,8 @@ pub(super) struct Feed {
     frames: AtomicU64,
     /// The newest proof that any reader has brought. A frame is built under it, and so serves the whole crowd that waited.
     surest: parking_lot::Mutex<Sure>,
+    /// When the last screen began to make sure, and what came of that.
+    last_check: Mutex<Option<(Instant, Result<Sure, ApiError>)>>,
     /// Those who name their queries do not wait for those who want them all.
     named: Crowd,
     everything: Crowd,
@@ -67,13 +69,13 @@ pub(super) struct Feed {
 
 impl Default for Feed {
     fn default() -> Self {
-        let (frames, named, everything, history, scopes) = Default::default();
+        let (frames, last_check, named, everything, history, scopes) = Default::default();
         let started = Instant::now();
         let surest = Sure { asked: started }.into();
         let [current, past, of_depots] =
             [(CURRENT_BUDGET, CURRENT_WRITERS), (PAST_BUDGET, PAST_WRITERS), (DEPOT_BUDGET, DEPOT_WRITERS)]
                 .map(|(budget, writers)| Arc::new(Pool::new(budget, writers)));
-        Self { started, frames, surest, named, everything, history, current, past, of_depots, scopes }
+        Self { started, frames, surest, last_check, named, everything, history, current, past, of_depots, scopes }
     }
 }
 
@@ -157,6 +159,16 @@ pub(super) fn refusal(error: SelectionError) -> ApiError {
 }
 
 impl Root {
+    /// [`Root::be_sure`], once for all the screens of the beat that fell `at`.
+    pub(super) async fn be_sure_at_beat(&self, at: Instant) -> Result<Sure, ApiError> {
+        let mut last = self.feed.last_check.lock().await;
+        if let Some((_, outcome)) = last.as_ref().filter(|(began, _)| *began >= at) {
+            return outcome.clone();
+        }
+        let began = Instant::now();
+        last.insert((began, self.be_sure().await)).1.clone()
+    }
+
     /// Answers no older than any that a root had served at `since`, which is no later than `sure.asked`.
     /// They may hold more queries than were selected.
     pub(super) async fn frame(

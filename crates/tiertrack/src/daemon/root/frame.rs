@@ -82,7 +82,7 @@ struct Head {
 
 impl Frame {
     pub fn new(number: u64, snapshot: &ReadSnapshot, asked: Instant, pool: &Arc<Pool>) -> Frame {
-        let shown = Shown { sources: snapshot.sources().clone(), answers: snapshot.all_rows() };
+        let shown = Shown { sources: snapshot.sources().kept(), answers: snapshot.all_rows() };
         let size = shown.sources.size() + size_of_rows(&shown.answers);
         let seen = Seen { frame: number, shown: pool.keep(shown, size) };
         Frame { seen, asked, pool: pool.clone(), parts: Default::default() }

@@ -4,7 +4,7 @@
 //! it. When a pool is over its budget the oldest leases are ended, and so are their replies. A new request is never
 //! refused for lack of room, so clients that hoard memory cannot lock anyone else out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, Weak};
 
@@ -26,12 +26,27 @@ pub struct Pool {
     budget: usize,
     /// What is being made is not yet counted, so only a few things are made at once.
     turns: Arc<Semaphore>,
-    /// Oldest first, each with its size.
-    leases: Mutex<VecDeque<(Weak<dyn Evict>, usize)>>,
+    register: Arc<Mutex<Register>>,
+}
+
+/// The leases that hold a value. Thousands of views each take three a second, so nothing here looks at them all.
+#[derive(Default)]
+struct Register {
+    /// By their numbers, which rise, each with its size.
+    leases: BTreeMap<u64, (Weak<dyn Evict>, usize)>,
+    by_size: BTreeSet<(usize, u64)>,
+    held: usize,
+    numbered: u64,
+}
+
+struct Holding<T> {
+    value: Mutex<Option<Arc<T>>>,
+    number: u64,
+    register: Arc<Mutex<Register>>,
 }
 
 /// A value that lasts until every clone is dropped, or its pool needs the room.
-pub struct Lease<T>(Arc<Mutex<Option<Arc<T>>>>);
+pub struct Lease<T>(Arc<Holding<T>>);
 
 /// The lease was ended to make room.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -42,15 +57,34 @@ trait Evict: Send + Sync {
     fn evict(&self);
 }
 
-impl<T: Send + Sync> Evict for Mutex<Option<Arc<T>>> {
+impl<T: Send + Sync> Evict for Holding<T> {
     fn evict(&self) {
-        self.lock().take();
+        self.value.lock().take();
+    }
+}
+
+impl<T> Drop for Holding<T> {
+    fn drop(&mut self) {
+        self.register.lock().remove(self.number);
+    }
+}
+
+impl Register {
+    fn remove(&mut self, number: u64) -> Option<Weak<dyn Evict>> {
+        let (lease, size) = self.leases.remove(&number)?;
+        self.by_size.remove(&(size, number));
+        self.held -= size;
+        Some(lease)
+    }
+
+    fn largest(&self) -> usize {
+        self.by_size.last().map_or(0, |it| it.0)
     }
 }
 
 impl Pool {
     pub fn new(budget: usize, makers: usize) -> Pool {
-        Pool { budget, turns: Arc::new(Semaphore::new(makers)), leases: Mutex::default() }
+        Pool { budget, turns: Arc::new(Semaphore::new(makers)), register: Arc::default() }
     }
 
     /// Runs work that makes something large, off the async threads. Hanging up does not free its turn before it ends.
@@ -64,20 +98,20 @@ impl Pool {
     }
 
     pub fn keep<T: Send + Sync + 'static>(&self, value: T, size: usize) -> Lease<T> {
-        let lease = Lease(Arc::new(Mutex::new(Some(Arc::new(value)))));
-        let mut leases = self.leases.lock();
-        leases.retain(|(lease, _)| lease.strong_count() > 0);
-        leases.push_back((Arc::downgrade(&lease.0) as _, size));
-        let (mut held, largest) = leases.iter().fold((0, 0), |(sum, most), &(_, size)| (sum + size, size.max(most)));
-        let mut evicted = Vec::new();
-        while held > self.budget.max(ROOM_FOR_LARGEST * largest)
-            && let Some((oldest, size)) = leases.pop_front()
+        let (value, mut register) = (Mutex::new(Some(Arc::new(value))), self.register.lock());
+        let number = register.numbered;
+        let lease = Lease(Arc::new(Holding { value, number, register: self.register.clone() }));
+        register.leases.insert(number, (Arc::downgrade(&lease.0) as _, size));
+        register.by_size.insert((size, number));
+        (register.numbered, register.held) = (number + 1, register.held + size);
+        let (room, mut evicted) = (self.budget.max(ROOM_FOR_LARGEST * register.largest()), Vec::new());
+        while register.held > room
+            && let Some(&oldest) = register.leases.keys().next()
         {
-            evicted.extend(oldest.upgrade());
-            held -= size;
+            evicted.extend(register.remove(oldest).and_then(|lease| lease.upgrade()));
         }
-        // Freeing a large value takes a while, and others are waiting for the lock.
-        drop(leases);
+        // Freeing a large value takes a while, and a lease that is dropped takes the lock.
+        drop(register);
         evicted.iter().for_each(|lease| lease.evict());
         lease
     }
@@ -98,7 +132,7 @@ impl<T> Clone for Lease<T> {
 impl<T> Lease<T> {
     /// The value is outside the budget while it is held, so never hold it while waiting.
     pub fn get(&self) -> Result<Arc<T>, Evicted> {
-        self.0.lock().clone().ok_or(Evicted)
+        self.0.value.lock().clone().ok_or(Evicted)
     }
 }
 

@@ -91,7 +91,7 @@ impl Viewer {
     /// Waits until `at`, and asks again with the same token.
     pub(super) async fn renew(&self, root: &Root, at: Instant) -> Result<Self, ApiError> {
         tokio::time::sleep_until(at.into()).await;
-        Self::admit(root, self.hash, at).await
+        Self::look_up(root, root.be_sure_at_beat(at).await?, self.hash, at).await
     }
 }
 
