@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
@@ -98,6 +99,7 @@ impl<M: Machine> Group<M> {
             watcher: Arc::default(),
             barriers,
             questions,
+            consultant: OnceLock::new(),
             stop: watch::Sender::new(false),
         });
         let group = Self(shared.clone());
@@ -258,6 +260,22 @@ impl<M: Machine> Group<M> {
             },
             _ = changes.changed() => Err(Unavailable::Deposed),
         }
+    }
+
+    /// Puts a [`Question`] to every other member, and waits until each has answered or failed.
+    pub async fn consult(&self, body: Bytes) {
+        let Ok(running) = self.0.running() else { return };
+        let (patience, request) = (patience_for(body.len() as u64) + THINKING, Request::Consult(body));
+        let membership = running.membership();
+        let others = membership.nodes().filter(|(_, member)| member.name != self.0.config.name);
+        join_all(others.map(|(_, member)| self.0.peers.call(member, &request, patience))).await;
+    }
+
+    /// What others [`consult`](Group::consult) this member on. One may wait, and more are turned away. Call it once.
+    pub fn consultations(&self) -> mpsc::Receiver<Question> {
+        let (consultant, questions) = mpsc::channel(1);
+        assert!(self.0.consultant.set(consultant).is_ok(), "consultations go to one receiver");
+        questions
     }
 
     pub fn status(&self) -> Status {

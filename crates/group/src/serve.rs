@@ -24,6 +24,7 @@ pub(crate) async fn serve<M: Machine>(shared: &Shared<M>, peer: &str, mut stream
                 barrier::read_index(shared, from).await.map(|(index, stamp)| Reply::ReadIndex { index, stamp })
             }
             Request::Checkup => Ok(Reply::Checkup(checkup::own(shared))),
+            Request::Consult(body) => shared.consult(body).await.map(Reply::Answer),
             Request::Ask(body) => shared.answer(body).await.map(Reply::Answer),
         };
         timeout(IDLE, wire::send(&mut stream, &reply.unwrap_or_else(Reply::Refused))).await??;

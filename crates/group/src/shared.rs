@@ -36,7 +36,7 @@ pub struct Leader {
     pub(crate) id: Id,
 }
 
-/// What some member passed to [`Group::ask`](crate::Group::ask), for the leader to answer.
+/// What some member passed to [`Group::ask`](crate::Group::ask) or [`Group::consult`](crate::Group::consult).
 pub struct Question {
     pub body: Bytes,
     pub reply: oneshot::Sender<Bytes>,
@@ -102,6 +102,7 @@ pub(crate) struct Shared<M: Machine> {
     pub watcher: crate::replica::Watcher<M>,
     pub barriers: mpsc::Sender<oneshot::Sender<Barrier>>,
     pub questions: mpsc::Sender<Question>,
+    pub consultant: OnceLock<mpsc::Sender<Question>>,
     pub stop: watch::Sender<bool>,
 }
 
@@ -139,8 +140,16 @@ impl<M: Machine> Shared<M> {
         if self.leading_member()?.is_some() {
             return Err(Unavailable::Deposed);
         }
-        let (reply, answer) = oneshot::channel();
-        self.questions.try_send(Question { body, reply }).map_err(|_| Unavailable::Busy)?;
-        timeout(THINKING, answer).await.map_err(|_| Unavailable::Busy)?.map_err(|_| Unavailable::Deposed)
+        put(&self.questions, body).await
     }
+
+    pub async fn consult(&self, body: Bytes) -> Result<Bytes, Unavailable> {
+        put(self.consultant.get().ok_or(Unavailable::Busy)?, body).await
+    }
+}
+
+async fn put(to: &mpsc::Sender<Question>, body: Bytes) -> Result<Bytes, Unavailable> {
+    let (reply, answer) = oneshot::channel();
+    to.try_send(Question { body, reply }).map_err(|_| Unavailable::Busy)?;
+    timeout(THINKING, answer).await.map_err(|_| Unavailable::Busy)?.map_err(|_| Unavailable::Deposed)
 }

@@ -54,6 +54,7 @@ pub(crate) enum Request {
     },
     Ask(Bytes),
     Checkup,
+    Consult(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -22,17 +22,16 @@ pub(crate) struct Identity {
 
 impl Layout {
     pub fn digest(&self) -> u64 {
-        whole_digest((self.version, self.fleet), self.head_digest().0, self.measures_digest(&self.identities()))
+        whole_digest(
+            (self.version, self.fleet),
+            hash(&mut Vec::new(), &self.head()),
+            self.measures_digest(&self.identities()),
+        )
     }
 
-    /// Of its head. Also returns how many bytes that takes.
-    pub(crate) fn head_digest(&self) -> (u64, usize) {
-        let mut bytes = Vec::new();
-        (hash(&mut bytes, &self.head()), bytes.len())
-    }
-
-    /// Everything but the measures, the branches and the two versions.
-    pub(crate) fn head(&self) -> impl Serialize {
+    /// Everything but the measures, the branches and the two versions. The first part is the bulk, and does not depend on when the
+    /// fleet was changed.
+    pub(crate) fn head(&self) -> (impl Serialize, impl Serialize) {
         let Layout {
             version: _,
             fleet: _,
@@ -50,7 +49,7 @@ impl Layout {
             site,
             history,
         } = self;
-        (mappings, sensors, lineage, monitors, stays, ended, revived, stale_after, site, history)
+        ((mappings, sensors, lineage, monitors), (stays, ended, revived, stale_after, site, history))
     }
 
     pub(crate) fn measures_digest(&self, identities: &[Identity]) -> u64 {

@@ -78,6 +78,20 @@ impl Catalog {
         }
     }
 
+    /// Leaves it as if the change of fleet that has just made it of `before` had been made `now`. Call before [`Catalog::note_moves`].
+    pub fn redate_change_of_fleet(&mut self, before: &Catalog, now: Time) {
+        if self.version == before.version {
+            return;
+        }
+        self.history.applied.insert(self.version, now);
+        for (id, old) in before.depots.iter().enumerate() {
+            if !old.is_shared_with(&self.depots[id]) && old.retired_at.is_none() && self.depots[id].retired_at.is_some()
+            {
+                self.depots[id].retired_at = Some(now);
+            }
+        }
+    }
+
     /// Call when `diff` has just been applied. Tells each depot which series the sensors are that it has been given.
     pub fn pass_on_claims(&mut self, diff: &FleetDiff, claims: &BTreeMap<String, Claim>) {
         let names = diff.sensors_moved.iter().map(|it| &it.0).chain(&diff.sensors_brought_back);

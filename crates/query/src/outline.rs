@@ -12,10 +12,13 @@ use std::sync::Arc;
 use foldhash::fast::RandomState;
 use foldhash::{HashMap, HashMapExt};
 use indexmap::IndexSet;
+use ring::digest::{Context, SHA256};
+use serde::Serialize;
+use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::content_hash::{HalfHash, Hash, hash_of};
+use crate::content_hash::{HalfHash, Hash};
 use crate::digest::{Identity, hash_of_list, whole_digest};
-use crate::{Cell, Layout, Measure, MeasureNo, Predicate, SensorNo, Version};
+use crate::{Catalog, Cell, DepotId, Layout, Measure, MeasureNo, Predicate, SensorNo, Version};
 
 #[derive(Clone, Debug, Default)]
 pub struct Outline {
@@ -35,6 +38,22 @@ pub struct OutlineHead {
     pub(crate) version: Version,
     digest: u64,
     pub(crate) hash: Hash,
+    bytes: usize,
+}
+
+/// An outline that holds whenever its catalog's last change of fleet is made, so it can be worked out beforehand.
+pub struct UndatedOutline {
+    outline: Outline,
+    hashers: HeadHashers,
+    /// It has the end of the head.
+    rest: Layout,
+}
+
+/// What they have taken in of a layout's head.
+#[derive(Clone)]
+struct HeadHashers {
+    digest: Xxh3Default,
+    hash: Context,
     bytes: usize,
 }
 
@@ -89,13 +108,17 @@ impl Iterator for Feeds<'_> {
 
 impl Outline {
     pub fn of(layout: &Layout) -> Outline {
+        Outline::with_head(layout, OutlineHead::of(layout))
+    }
+
+    fn with_head(layout: &Layout, head: OutlineHead) -> Outline {
         let identities = layout.identities();
         let (mut body, places) = Body::default().with_room_for(layout, &identities);
         for (measure, places) in layout.measures.iter().zip(places) {
             body.measures.push(places, measure.feeds.iter().map(|feed| feed.cell));
         }
         body.digest = layout.measures_digest(&identities);
-        Outline { version: layout.version, fleet: layout.fleet, head: OutlineHead::of(layout), body: body.finish() }
+        Outline { version: layout.version, fleet: layout.fleet, head, body: body.finish() }
     }
 
     /// That of its layout.
@@ -149,10 +172,52 @@ impl Outline {
 
 impl OutlineHead {
     pub(crate) fn of(layout: &Layout) -> OutlineHead {
-        let ((digest, bytes), version) = (layout.head_digest(), layout.head_version());
+        HeadHashers::new().with(&layout.head()).finish(OutlineHead::unhashed(layout))
+    }
+
+    fn unhashed(layout: &Layout) -> OutlineHead {
         let working_sensors = layout.sensors.iter().filter(|sensor| sensor.retired.is_none()).count();
-        let hash = hash_of(&layout.head());
-        OutlineHead { working_sensors, sensors_version: layout.sensors_version(), version, digest, hash, bytes }
+        let (sensors_version, version) = (layout.sensors_version(), layout.head_version());
+        OutlineHead { working_sensors, sensors_version, version, ..OutlineHead::default() }
+    }
+}
+
+impl UndatedOutline {
+    pub fn of(mut layout: Layout) -> UndatedOutline {
+        let outline = Outline::with_head(&layout, OutlineHead::unhashed(&layout));
+        let hashers = HeadHashers::new().with(&layout.head().0);
+        (layout.monitors, layout.measures, layout.predicates) = Default::default();
+        UndatedOutline { outline, hashers, rest: layout }
+    }
+
+    /// It has the measures, and a wrong digest.
+    pub fn undated(&self) -> &Outline {
+        &self.outline
+    }
+
+    /// `catalog` is the one that it was compiled from, but for the times of the last change of fleet and the claims that went with that.
+    pub fn dated(&self, catalog: &Catalog, depot: DepotId) -> Outline {
+        let (stays, history) = (catalog.depots[depot as usize].stays.clone(), catalog.history_of(depot));
+        let hashers = self.hashers.clone().with(&Layout { stays, history, ..self.rest.clone() }.head().1);
+        Outline { head: hashers.finish(self.outline.head), ..self.outline.clone() }
+    }
+}
+
+impl HeadHashers {
+    fn new() -> HeadHashers {
+        HeadHashers { digest: Xxh3Default::new(), hash: Context::new(&SHA256), bytes: 0 }
+    }
+
+    fn with(mut self, part: &impl Serialize) -> HeadHashers {
+        let bytes = postcard::to_stdvec(part).expect("a layout can be serialised");
+        self.digest.update(&bytes);
+        self.hash.update(&bytes);
+        HeadHashers { bytes: self.bytes + bytes.len(), ..self }
+    }
+
+    fn finish(self, head: OutlineHead) -> OutlineHead {
+        let hash = self.hash.finish().as_ref().try_into().expect("it has 32 bytes");
+        OutlineHead { digest: self.digest.digest(), hash, bytes: self.bytes, ..head }
     }
 }
 

@@ -384,6 +384,12 @@ impl<'a> MonitorCompiler<'a> {
     pub fn monitors(&mut self, id: DepotId, classes: &Classes) -> Vec<Monitor> {
         let (depot, mut monitors) = (&self.catalog.depots[id as usize], Vec::<Monitor>::new());
         let relabels = self.catalog.relabels_at(id);
+        // A working sensor that has never been relabelled goes where the last of its class did, if it is read as often.
+        let pace = |(no, sensor): (SensorNo, &crate::Sensor)| {
+            let is_plain = sensor.retired.is_none() && relabels.stay(&no).len() == 1;
+            is_plain.then(|| (sensor.profile().period.is_some(), sensor.profile().uploads_every))
+        };
+        let paces = Vec::from_iter((0..=SensorNo::MAX).zip(&depot.sensors).map(pace));
         for &mut (rule, whole, ref mut residues) in self.rules.iter_mut().filter(|it| it.1.is_for(id)) {
             let (first, terms, pinned) = (monitors.len(), whole.terms_at(id), whole.pinned.as_deref());
             let by_class = (pinned.is_none() && !residues.labels.contains(&Label::Sensor)).then_some(classes);
@@ -395,12 +401,17 @@ impl<'a> MonitorCompiler<'a> {
             };
             let (owners, mut of_owner) = (predicates.iter().map(|it| it.0), Vec::new());
             for (owner, predicate) in &predicates {
-                of_owner.resize(usize::from(*owner) + 1, (predicate, None));
+                of_owner.resize(usize::from(*owner) + 1, (predicate, None, None));
             }
             for sensor in by_class.map_or_else(|| owners.clone().collect(), |classes| classes.sensors(owners.clone())) {
                 let owner = by_class.map_or(sensor, |classes| classes.of_sensor[usize::from(sensor)]);
                 // It also has the first monitor with that predicate, which need not be compared again.
-                let (predicate, ref mut alike) = of_owner[usize::from(owner)];
+                let (predicate, ref mut alike, ref mut last_plain) = of_owner[usize::from(owner)];
+                let pace = paces[usize::from(sensor)];
+                if let Some((_, place)) = last_plain.filter(|it: &(_, usize)| Some(it.0) == pace) {
+                    monitors[place].sensors.push(sensor);
+                    continue;
+                }
                 *alike = alike.or_else(|| monitors[first..].iter().position(|it| it.predicate == *predicate));
                 let numbers = self.catalog.run_numbers(whole, (id, &relabels), &sensor);
                 let (last, stay) = (numbers[numbers.len() - 1], relabels.stay(&sensor));
@@ -410,12 +421,14 @@ impl<'a> MonitorCompiler<'a> {
                 }
                 let (is_periodic, uploads_every) = (entry.profile().period.is_some(), entry.profile().uploads_every);
                 let before = stay.windows(2).find(|pair| pair[1] == sensor).map(|pair| pair[0]);
-                match monitors[first..].iter_mut().enumerate().find(|(place, it)| {
-                    (Some(*place) == *alike || it.predicate == *predicate)
+                let found = monitors[first..].iter().enumerate().position(|(place, it)| {
+                    (Some(place) == *alike || it.predicate == *predicate)
                         && (it.is_periodic, it.uploads_every) == (is_periodic, uploads_every)
                         && before.is_none_or(|no| it.sensors.binary_search(&no).is_ok() == numbers.contains(&no))
-                }) {
-                    Some((_, monitor)) => monitor.sensors.push(sensor),
+                });
+                *last_plain = pace.map(|pace| (pace, found.map_or(monitors.len(), |place| first + place)));
+                match found {
+                    Some(place) => monitors[first + place].sensors.push(sensor),
                     None => {
                         let (sensors, (period_changes, former_waits)) = (vec![sensor], Default::default());
                         monitors.push(Monitor {

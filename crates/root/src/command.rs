@@ -228,6 +228,10 @@ pub enum Change {
 }
 
 impl Change {
+    pub fn is_of_the_fleet(&self) -> bool {
+        matches!(self, Change::ApplyFleet(_) | Change::PatchFleet(_))
+    }
+
     /// Whether its time decides, for good, which readings are counted or watched.
     pub fn needs_true_time(&self) -> bool {
         match self {

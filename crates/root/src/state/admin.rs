@@ -8,9 +8,10 @@ use tiertrack_protocol::history::{Act, Entry};
 use tiertrack_protocol::notes::GivenNote;
 use tiertrack_protocol::timing::RULE_NOTICE;
 use tiertrack_protocol::{Role, Token};
-use tiertrack_query::{Catalog, Coverage, DepotId, Fleet, FleetDiff, HubId, LONGEST_FOR, Problems, Time};
+use tiertrack_query::{Catalog, Coverage, DepotId, Fleet, FleetDiff, FleetEdit, HubId, LONGEST_FOR, Problems, Time};
 
 use super::audit::FieldChanges;
+use super::foresight::Findings;
 use crate::{Change, Outcome, State};
 
 impl State {
@@ -50,9 +51,9 @@ impl State {
     /// Does not wait for hubs. After a restore that is safe only for a revocation, or a token whose name is new.
     pub fn change_at_once(&mut self, who: String, time: Time, change: Change) -> Outcome {
         let (before, access) = (self.catalog.clone(), self.access.counts());
-        let edition = self.edition();
+        let (edition, findings) = (self.edition(), self.findings_for(&change));
         let usual = self.catalog.set_edition(edition);
-        let decided = self.decide(change, time);
+        let decided = self.decide(change, time, &findings);
         self.catalog.set_edition(usual);
         let made = decided.and_then(|(act, diff)| {
             let entry = self.entry(who, time, act);
@@ -67,7 +68,7 @@ impl State {
             Ok(((what, outcome), entry))
                 if self.catalog.version != before.version || self.access.counts() != access =>
             {
-                self.conclude(&before, &entry, what, &outcome);
+                self.conclude(&before, &entry, (what, &outcome), &findings);
                 self.record(entry);
                 outcome
             }
@@ -84,7 +85,7 @@ impl State {
         let (before, entry) = (self.catalog.clone(), self.entry("the roots".into(), time, act));
         entry.apply_to(&mut self.catalog).expect("it is never refused");
         let (what, outcome) = self.enact(&entry, None);
-        self.conclude(&before, &entry, what, &outcome);
+        self.conclude(&before, &entry, (what, &outcome), &Findings::default());
         self.record(entry);
     }
 
@@ -125,12 +126,12 @@ impl State {
         let diff = entry.apply_to(&mut self.catalog).expect("a change that has been made can be made again");
         assert_eq!(self.catalog.version, entry.version, "a change that is made again has the version that it had");
         let (what, outcome) = self.enact(&entry, diff);
-        self.conclude(&before, &entry, what, &outcome);
+        self.conclude(&before, &entry, (what, &outcome), &Findings::default());
         self.mark_cursors_restored(before.depots.len());
     }
 
     /// Judges a change by the state, and gives it all that it takes from there. A fleet has to be applied for that, and comes with its diff.
-    fn decide(&mut self, change: Change, time: Time) -> Result<(Act, Option<FleetDiff>), Outcome> {
+    fn decide(&mut self, change: Change, time: Time, findings: &Findings) -> Result<(Act, Option<FleetDiff>), Outcome> {
         let refuse = |why: String| Err(Outcome::Refused(Problems(vec![why])));
         let act = match change {
             // Its windows would start in the past, and depots need keep only a day of that.
@@ -150,14 +151,13 @@ impl State {
             Change::DeleteRule { name } if self.catalog.rules.named(&name).is_none() => return Err(Outcome::NotFound),
             Change::DeleteRule { name } => Act::DeleteRule { name },
             Change::ApplyFleet(fleet) => {
-                let (before, fleet) = (self.catalog.clone(), self.catalog.tidy(*fleet).map_err(Outcome::Refused)?);
-                let diff = self.catalog.apply_verbatim(&fleet, time).map_err(Outcome::Refused)?;
-                return Ok(self.fleet_applied(&before, fleet, diff, time));
+                return self.change_fleet(time, findings, |catalog| {
+                    let fleet = catalog.tidy(*fleet)?;
+                    catalog.apply_verbatim(&fleet, time).map(|diff| (fleet, diff))
+                });
             }
             Change::PatchFleet(patch) => {
-                let before = self.catalog.clone();
-                let (rows, diff) = self.catalog.apply_patch(*patch, time).map_err(Outcome::Refused)?;
-                return Ok(self.fleet_applied(&before, rows, diff, time));
+                return self.change_fleet(time, findings, |catalog| catalog.apply_patch(*patch, time));
             }
             Change::CreateToken { name, token } => {
                 if self.access.tokens().contains_key(&name) {
@@ -188,17 +188,27 @@ impl State {
         Ok((act, None))
     }
 
-    fn fleet_applied(
+    /// `merge` gives the rows that it has applied.
+    fn change_fleet(
         &mut self,
-        before: &Catalog,
-        rows: Fleet,
-        mut diff: FleetDiff,
         time: Time,
-    ) -> (Act, Option<FleetDiff>) {
+        findings: &Findings,
+        merge: impl FnOnce(&mut Catalog) -> Result<(Fleet, FleetDiff), Problems>,
+    ) -> Result<(Act, Option<FleetDiff>), Outcome> {
+        let merged = findings.merged.get_or_init(|| {
+            let mut catalog = Catalog::clone(&self.catalog);
+            let (rows, diff) = merge(&mut catalog)?;
+            let edit = catalog.edit_of(rows, &diff);
+            catalog.index_names();
+            Ok((catalog, edit, diff))
+        });
+        let (catalog, edit, mut diff) = merged.clone().map_err(Outcome::Refused)?;
+        let before = std::mem::replace(&mut self.catalog, catalog.into());
+        self.catalog.redate_change_of_fleet(&before, time);
         self.fix_moved_at(&mut diff, time);
-        self.catalog.pin_ended_rules(before);
+        self.catalog.pin_ended_rules(&before);
         self.catalog.enter_branch(self.restore_id, before.version);
-        (Act::Fleet(self.catalog.edit_of(rows, &diff).into()), Some(diff))
+        Ok((Act::Fleet(FleetEdit { moved_at: diff.moved_at, ..edit }.into()), Some(diff)))
     }
 
     /// Lets what is added next leave out the sensors that can have no more readings.
@@ -278,9 +288,10 @@ impl State {
     }
 
     /// Brings the rest of the state, and the hubs, into line with a change.
-    fn conclude(&mut self, before: &Catalog, entry: &Entry, what: String, outcome: &Outcome) {
+    fn conclude(&mut self, before: &Catalog, entry: &Entry, (what, outcome): (String, &Outcome), findings: &Findings) {
         let (time, is_new_fleet) = (entry.time, matches!(outcome, Outcome::Fleet(_)));
-        let fields = FieldChanges::of(&entry.act, (before, &self.catalog), outcome);
+        let fields =
+            findings.fields.get_or_init(|| FieldChanges::of(&entry.act, (before, &self.catalog), outcome)).clone();
         self.access.audit.record(AuditEntry { time, who: entry.who.clone(), what }, fields);
         // Ended rules are forgotten by these roots' own cursors, since restored ones have yet to hear what those found.
         if matches!(entry.act, Act::PutRule { .. } | Act::DeleteRule { .. }) {
@@ -292,7 +303,7 @@ impl State {
         if let Act::Revived { depot, .. } = entry.act {
             self.note_revival(depot);
         }
-        self.revise(before, is_new_fleet || matches!(entry.act, Act::Revived { .. }));
+        self.revise_with(before, is_new_fleet || matches!(entry.act, Act::Revived { .. }), findings);
         if self.catalog.version != before.version {
             (0..self.depots.len() as DepotId).for_each(|depot| self.hold_forgotten_windows(depot, before.version + 1));
             self.backlog.follow(&self.catalog, time);

@@ -8,7 +8,7 @@
 //! | The catalog's history, and epochs | `founding`, `history`, `restore`, `held_back`, `arrears`, `releases` |
 //! | Whether the vault has the whole log | `vault` |
 //! | That no upgrade moves coverage back | `catch_up` |
-//! | Whether an operator's change is safe to make | `vetting` |
+//! | Whether an operator's change is safe to make, and what that trial spares | `vetting`, `foresight` |
 //! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
 //! | A state that was made from an earlier release's | `assembly`, `earlier`, `last_reports`, `timed_rules`, `unsigned`, `upgrade` |
@@ -47,6 +47,7 @@ mod estimate;
 mod excursion_ids;
 pub(super) mod excursions;
 mod fair_shares;
+mod foresight;
 mod founding;
 mod grants;
 mod handover;
@@ -220,6 +221,8 @@ pub struct State {
     /// The cells that were too wide when each ranking was last read whole. While one still is, there is no need to read it again.
     #[serde(skip)]
     wide_in_rankings: foldhash::HashMap<tiertrack_query::QueryId, Vec<Cell>>,
+    #[serde(skip)]
+    foresight: foresight::Foresight,
     /// Empty between commands.
     #[serde(skip)]
     edit: Edit,
@@ -346,6 +349,7 @@ impl State {
             totals: Totals::default(),
             extremes: Extremes::default(),
             wide_in_rankings: Default::default(),
+            foresight: Default::default(),
             edit: Edit::default(),
             applied: Applied::default(),
             ..*self
@@ -426,6 +430,7 @@ impl State {
         self.expire_explanations(None);
         self.review_catch_up();
         self.attach_recalled_notes();
+        self.forget_findings();
         self.backlog.sweep(time, self.version);
         if self.ticks.is_multiple_of(4) {
             self.review_notes(time);

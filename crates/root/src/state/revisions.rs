@@ -20,8 +20,11 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::effort::in_shares;
-use tiertrack_query::{Catalog, DepotId, Outline, QueryId, Revised, Reviser, Shared};
+use tiertrack_query::{Catalog, DepotId, QueryId, Revised, Reviser, Shared, UndatedOutline};
 
+use super::configs::Compilers;
+use super::derived::index::Index;
+use super::foresight::Findings;
 use super::hubs::HubRecord;
 use crate::State;
 use tiertrack_protocol::Renumbering;
@@ -53,26 +56,26 @@ type News = (LayoutChange, Option<Renumbering>);
 impl State {
     /// Call after each change, with the catalog as it was.
     pub(super) fn revise(&mut self, before: &Catalog, is_new_fleet: bool) {
+        self.revise_with(before, is_new_fleet, &Findings::default());
+    }
+
+    pub(super) fn revise_with(&mut self, before: &Catalog, is_new_fleet: bool, findings: &Findings) {
         let (deleted, access) = (self.catalog.deleted_since(before), self.index.access.clone());
         let mut news = vec![None; self.catalog.depots.len()];
         if is_new_fleet || self.catalog.version != before.version {
-            self.revise_layouts(before, &mut news);
+            self.revise_layouts(before, &mut news, findings);
             self.forget_queries(&deleted);
             let first = if is_new_fleet { 0 } else { before.next_query() };
             let counts: BTreeMap<_, _> = self.index.groups.iter().map(|(&id, all)| (id, all.len() as u32)).collect();
             if is_new_fleet {
                 self.depots.touch_all();
-                self.index.follow_fleet(&self.catalog);
-            } else if !deleted.is_empty() {
-                self.index.renumber(|depot| news[depot as usize].as_ref().and_then(|news: &News| news.1.as_ref()));
+                self.index_new_fleet(before, findings);
+            } else {
+                if !deleted.is_empty() {
+                    self.index.renumber(|depot| news[depot as usize].as_ref().and_then(|news: &News| news.1.as_ref()));
+                }
+                self.index.follow_queries(&self.catalog, first, &self.catalog.depot_ids());
             }
-            let mut touched = self.catalog.depot_ids();
-            touched.retain(|&depot| {
-                !is_new_fleet
-                    || !self.catalog.has_same_sensors(before, depot)
-                    || self.index.outline(depot).head.sensors_version > before.fleet_version
-            });
-            self.index.follow_queries(&self.catalog, first, &touched);
             let cells = self.index.cells_from(first);
             self.unsettled.extend(cells.filter(|cell| counts.get(&cell.query).is_none_or(|&old| cell.group >= old)));
         }
@@ -100,8 +103,26 @@ impl State {
         }
     }
 
+    /// Call once the index has the new outlines.
+    fn index_new_fleet(&mut self, before: &Catalog, findings: &Findings) {
+        let found = findings.index.get_or_init(|| {
+            let (mut index, mut touched) = (self.index.clone(), self.catalog.depot_ids());
+            touched.retain(|&depot| {
+                !self.catalog.has_same_sensors(before, depot)
+                    || index.outline(depot).head.sensors_version > before.fleet_version
+            });
+            index.follow_fleet(&self.catalog);
+            index.follow_queries(&self.catalog, 0, &touched);
+            index
+        });
+        let (outlines, access) = (std::mem::take(&mut self.index.outlines), self.index.access.clone());
+        let mut index = Index::clone(found);
+        (index.outlines, index.access, index.compilers) = (outlines, access, Compilers::new(&self.catalog).into());
+        self.index = index.into();
+    }
+
     /// Replaces the outlines that change, and renumbers what the root keeps for those depots alone.
-    fn revise_layouts(&mut self, before: &Catalog, news: &mut [Option<News>]) {
+    fn revise_layouts(&mut self, before: &Catalog, news: &mut [Option<News>], findings: &Findings) {
         let (catalog, outlines) = (&*self.catalog, &mut self.index.outlines);
         outlines.resize_with(catalog.depots.len(), Arc::default);
         self.depots.grow_to(catalog.depots.len());
@@ -119,13 +140,20 @@ impl State {
                 Some((id as usize, Arc::new(outline), LayoutChange::Amended(amendment.into()), renumbering))
             }))
         });
-        let replaced = in_shares(&others, |share| {
+        let compile = |share: &[DepotId]| {
             let mut compiler = catalog.compiler();
             Vec::from_iter(share.iter().map(|&id| {
-                let (old, new) = (&outlines[id as usize], Outline::of(&compiler.layout(id)));
+                let (old, new) = (&outlines[id as usize], UndatedOutline::of(compiler.layout(id)));
                 let count = Some(old.measures().len()).filter(|&count| count > 0);
-                let renumbering = count.and_then(|count| Renumbering::of(new.ancestors(old), count));
-                (id as usize, Arc::new(new), LayoutChange::Replaced(None), renumbering)
+                let renumbering = count.and_then(|count| Renumbering::of(new.undated().ancestors(old), count));
+                (new, renumbering)
+            }))
+        };
+        let compiled = findings.outlines.get_or_init(|| in_shares(&others, compile).into_iter().flatten().collect());
+        let replaced = in_shares(&others, |share| {
+            let compiled = &compiled[others.partition_point(|&id| id < share[0])..];
+            Vec::from_iter(share.iter().zip(compiled).map(|(&id, (new, renumbering))| {
+                (id as usize, Arc::new(new.dated(catalog, id)), LayoutChange::Replaced(None), renumbering.clone())
             }))
         });
         for (at, outline, change, renumbering) in amended.into_iter().chain(replaced).flatten() {

@@ -33,6 +33,7 @@ impl State {
             index: self.index.clone(),
             totals: self.totals.clone(),
             extremes: self.extremes.clone(),
+            foresight: self.foresight.clone(),
             ..self.saved()
         }
     }

@@ -79,6 +79,44 @@ proptest! {
     }
 }
 
+fn at(time: i64, change: &Change) -> Command {
+    Command::Admin { who: "admin".into(), time, change: change.clone() }
+}
+
+proptest! {
+    #[test]
+    fn a_root_that_has_tried_a_change_of_fleet_at_another_time_ends_as_one_that_has_not(
+        steps in vec((btree_map(0..12_usize, (0..6_usize, 0..3_usize), 0..3), 0..16_usize, any::<bool>()), 1..8),
+    ) {
+        let mut sensors = BTreeMap::from_iter((0..8).chain([99]).map(|no| (no, (no % 5, no % 3))));
+        let [mut tried, mut untried] = [(); 2].map(|()| founded(&fleet(sensors.clone()), QUERIES.len()));
+        for ((rows, retired, tries_another), time) in steps.into_iter().zip((100_000..).step_by(100_000)) {
+            sensors.extend(rows);
+            let other = Change::ApplyFleet(fleet(sensors.clone()).into());
+            sensors.remove(&retired);
+            let change = Change::ApplyFleet(fleet(sensors.clone()).into());
+            tried.duplicate().rehearse(at(time - 5000, if tries_another { &other } else { &change })).unwrap();
+            prop_assert_eq!(tried.apply(at(time, &change)).outcome, untried.apply(at(time, &change)).outcome);
+            prop_assert!(tried.snapshot() == untried.snapshot());
+            prop_assert_eq!(described(&tried), described(&tried.duplicate().rederived()));
+            for (id, layout) in (0..).zip(tried.catalog.layouts()) {
+                prop_assert_eq!(tried.index.outline(id).content_hash(&tried.catalog), layout.content_hash());
+            }
+        }
+    }
+}
+
+#[test]
+fn a_change_of_fleet_that_has_been_tried_reads_no_row_and_compiles_nothing() {
+    let mut state = founded(&fleet((0..400).map(|no| (no, (no % 20, no / 20 % 2)))), 3);
+    let Fleet { sensor_labels, sensors, .. } = fleet((0..5).map(|no| (no, (no, 2))));
+    let patch = FleetPatch { sensor_labels: Some(sensor_labels), sensors, ..FleetPatch::default() };
+    let (change, copy) = (Change::PatchFleet(patch.into()), state.duplicate());
+    assert!(effort_of(|| copy.rehearse(at(1, &change)).unwrap()) > 20);
+    assert_eq!(effort_of(|| drop(state.apply(at(2, &change)))), 0);
+    assert_eq!(state.catalog.fleet_version, 1);
+}
+
 /// How many rows, queries at a depot, and different projections the work looks at.
 fn effort_of(work: impl FnOnce() + Send) -> usize {
     let (count, pool) =

@@ -168,9 +168,9 @@ impl Root {
     /// The part of being sure that needs no time. The barrier brings the leader's clocks, which a follower goes by.
     pub(super) async fn pass_barrier(&self) -> Result<Sure, ApiError> {
         let barrier = self.group.barrier(PATIENCE).await.map_err(unavailable)?;
-        let (clock, told, earlier, unread_vault): (_, Told, _, Option<String>) =
+        let (clock, told, earlier, not_leading_yet): (_, Told, _, Option<String>) =
             postcard::from_bytes(&barrier.stamp).map_err(ApiError::internal)?;
-        unread_vault.map_or(Ok(()), |why| Err(ApiError::unavailable(why)))?;
+        not_leading_yet.map_or(Ok(()), |why| Err(ApiError::unavailable(why)))?;
         self.leaders.lock().hear(clock, barrier.asked, Instant::now());
         self.leaders.lock().hear_of_earlier(earlier, barrier.asked);
         let (leads, mut keeper) = (self.leads(), self.clock.lock());

@@ -42,8 +42,8 @@ pub(super) struct SharedStatus {
     pub id: AtomicU64,
     pub traffic: Mutex<Traffic>,
     pub leaders: Arc<Mutex<Leaders>>,
-    /// Why no root may answer if this one leads: the vault may have a later state. That ends once any leader has looked.
-    pub unread_vault: Mutex<Option<String>>,
+    /// Why no root may answer if this one is elected: the vault may have a later state, or there is none yet. Any leader ends that.
+    pub not_leading_yet: Mutex<Option<String>>,
     /// Whether any root has led since this one started.
     has_had_a_leader: AtomicBool,
 }
@@ -51,7 +51,7 @@ pub(super) struct SharedStatus {
 impl SharedStatus {
     pub fn new(vault: Option<&tiertrack_archive::Location>) -> SharedStatus {
         SharedStatus {
-            unread_vault: Mutex::new(vault.map(|at| format!("reading the vault at {at}"))),
+            not_leading_yet: Mutex::new(vault.map(|at| format!("reading the vault at {at}"))),
             has_had_a_leader: AtomicBool::new(false),
             epoch: Mutex::new(0),
             id: AtomicU64::new(rand::random()),
@@ -62,7 +62,7 @@ impl SharedStatus {
 
     pub fn note_a_leader(&self) {
         self.has_had_a_leader.store(true, Ordering::Relaxed);
-        *self.unread_vault.lock() = None;
+        *self.not_leading_yet.lock() = None;
     }
 
     pub fn has_had_a_leader(&self) -> bool {
@@ -73,12 +73,12 @@ impl SharedStatus {
         *self.epoch.lock() != 0
     }
 
-    /// The leader's clocks, and `unread_vault`, for a read barrier to carry back.
+    /// The leader's clocks, and `not_leading_yet`, for a read barrier to carry back.
     pub fn stamp(&self, wall: &Mutex<Timekeeper>) -> Vec<u8> {
         let now = clock::now();
         let clock = LeaderClock { epoch: *self.epoch.lock(), mono: now.mono };
         let earlier = self.leaders.lock().at(std::time::Instant::now());
-        let stamp = (clock, wall.lock().told(now), earlier, self.unread_vault.lock().clone());
+        let stamp = (clock, wall.lock().told(now), earlier, self.not_leading_yet.lock().clone());
         postcard::to_stdvec(&stamp).expect("plain data can be serialised")
     }
 }

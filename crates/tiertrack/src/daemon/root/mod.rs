@@ -249,6 +249,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     let routes = api::router(root.clone(), registry).merge(super::page::router(false));
     duties.spawn(server.serve(http::unready_if_damaged(routes, dialer.identity.clone())));
     duties.spawn(root.clone().log_trouble());
+    duties.spawn(root.clone().try_others_changes(group.consultations()));
     duties.spawn(kept_time::keep_saved(args.node.tls.clone(), root.kept_time.subscribe()));
     duties.spawn(root.clone().keep_history());
     duties.spawn(root.clone().serve_visits(visits));

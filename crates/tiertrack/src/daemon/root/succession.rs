@@ -94,7 +94,7 @@ impl Succession {
                         return Ok(false);
                     }
                     Err(why) => {
-                        *status.unread_vault.lock() = Some(format!(
+                        *status.not_leading_yet.lock() = Some(format!(
                             "the roots cannot load the vault at {}: {why}. To do without what it holds, or if the network is new, give them an empty one",
                             vault.location
                         ));
@@ -104,7 +104,7 @@ impl Succession {
                 }
             }
         }
-        let mut commands = if is_founded { Vec::new() } else { self.found(root).await? };
+        let mut commands = if is_founded { Vec::new() } else { self.found(root, status).await? };
         // A restore is known to have gone back.
         if is_unproven && is_founded && !self.trusts_disk && standing != Standing::Unread {
             commands.push(Command::Vault(VaultStep::Reboot));
@@ -167,8 +167,10 @@ impl Succession {
         Ok(blocking(inherit).await)
     }
 
-    async fn found(&self, root: &Root) -> anyhow::Result<Vec<Command>> {
+    async fn found(&self, root: &Root, status: &SharedStatus) -> anyhow::Result<Vec<Command>> {
         let founding = self.founding.clone().context("the network is new: give --fleet and --token-file")?;
+        *status.not_leading_yet.lock() =
+            Some("the network is being founded, which takes half a minute for 7 million sensors".into());
         let (file, root) = (root.history.read().await, root.clone());
         let parts = blocking(move || founding.commands(&file, || root.now().wall.to_time())).await;
         parts.context("cannot found the network")

@@ -3,15 +3,18 @@
 //! A change is tried on a copy of the state first, and refused if it panics there, is slow, or is more than a depot can take. It
 //! is then committed with the hash of its token, which is judged again when it is applied, since a request can stay open for as long
 //! as its sender likes.
+//!
+//! The other roots try a change of fleet at the same time. Each keeps what it has worked out, so that applying it holds up no report.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use tiertrack_group::Question;
 use tiertrack_protocol::TokenHash;
 use tiertrack_query::Version;
 use tiertrack_root::{Change, Command, Outcome, State};
-use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::{Mutex, mpsc};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::acknowledging::Allowances;
 use super::api::preconditions::Precondition;
@@ -111,17 +114,39 @@ impl Root {
                 return Err(ApiError::unauthorized());
             }
             let trial = self.dated(who, change.clone()).await?;
+            let (began, others) = (Instant::now(), change.is_of_the_fleet().then(|| self.have_others_try(&trial)));
             let tried = self.try_within(limit, |state| (state.shared_catalog(), state.rehearse(trial)));
             let (catalog, verdict) = tried.await?;
             let version = catalog.version;
             only_if.check(&catalog, &change)?;
             verdict.map_err(ApiError::bad_request)?;
+            // One that is much slower, or paused, does the rest when it applies the change.
+            if let Some(others) = others {
+                timeout(began.elapsed(), others).await.ok();
+            }
             match self.commit(who.asks(self.dated(who, change.clone()).await?, Some(version))).await? {
                 Outcome::Overtaken => {}
                 outcome => return Ok(outcome),
             }
         }
         Err(ApiError::unavailable("changes at other roots keep coming first, so this one was not made; ask again"))
+    }
+
+    /// Gives the end of their trials.
+    fn have_others_try(&self, command: &Command) -> tokio::task::JoinHandle<()> {
+        let (group, body) = (self.group.clone(), postcard::to_stdvec(command).expect("a command can be serialised"));
+        tokio::spawn(async move { group.consult(body.into()).await })
+    }
+
+    /// The root that asks has the verdict, so none is given.
+    pub(super) async fn try_others_changes(self, mut questions: mpsc::Receiver<Question>) {
+        while let Some(Question { body, reply }) = questions.recv().await {
+            if self.catches_up().await {
+                let rehearse = move |state: State| postcard::from_bytes(&body).map(|command| state.rehearse(command));
+                self.try_out(rehearse).await.ok();
+            }
+            reply.send(Default::default()).ok();
+        }
     }
 
     /// Waits until the traffic limit has room for one more change to go down to the hubs.
