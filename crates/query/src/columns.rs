@@ -137,7 +137,8 @@ impl Catalog {
 
     fn carry_labels(&mut self, fleet: &Fleet, of_depots: &Columns, of_sensors: &Columns) {
         let depot_rows: foldhash::HashMap<_, _> = fleet.depots.iter().map(|it| (&it.name, &it.labels)).collect();
-        let sensor_rows: foldhash::HashMap<_, _> = fleet.sensors.iter().map(|it| (&it.name, &it.labels)).collect();
+        let sensor_rows = fleet.sensors.iter().take_while(|_| !self.depots.is_empty());
+        let sensor_rows: foldhash::HashMap<_, _> = sensor_rows.map(|it| (&it.name, &it.labels)).collect();
         let (mut sets, mut without_row) = (IndexSet::new(), vec![None; self.label_sets.len()]);
         let all = || self.depots.iter().flat_map(|depot| depot.sensors.iter().zip(&depot.label_sets));
         let retired = all().filter(|it| it.0.retired.is_some());

@@ -1,8 +1,10 @@
 //! A fleet, and what makes one usable.
 
 use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tiertrack_mapping::{Definition, Problem};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::spelling::{difference, likeness};
 use crate::{Profile, SensorNo, StaleAfter};
@@ -94,6 +96,13 @@ impl Fleet {
         tiertrack_mapping::parse_file(&self.mappings, &|name| depots.contains(name))
     }
 
+    /// The hashes that several sensors' names have. A set of 7 million names would miss the cache at each, for seconds.
+    fn repeated_hashes(&self) -> HashSet<u64> {
+        let mut hashes = Vec::from_iter(self.sensors.iter().map(|it| xxh3_64(it.name.as_bytes())));
+        hashes.par_sort_unstable();
+        hashes.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]).collect()
+    }
+
     /// Everything that is wrong with it. A fleet may come through the API, so this assumes nothing.
     pub(crate) fn flaws(&self) -> Vec<(Place, String)> {
         if let Err(flaw) = check_size(self.depots.len(), self.sensors.len()) {
@@ -131,14 +140,15 @@ impl Fleet {
         }
         note(Place::DepotHeader, require(!sizes.is_empty(), || "there are no depots; list at least one".into()));
 
-        let (mut sensors, mut alike) = (HashSet::with_capacity(self.sensors.len()), None);
+        let (repeated, mut sensors, mut alike) = (self.repeated_hashes(), HashSet::new(), None);
         for (row, FleetSensor { name, depot, labels }) in self.sensors.iter().enumerate() {
             let size = sizes.get_mut(depot).map(|size| {
                 *size += 1;
                 *size
             });
+            let is_new = repeated.is_empty() || !repeated.contains(&xxh3_64(name.as_bytes())) || sensors.insert(name);
             let checks = [
-                check_name("sensor", name).and(listed_once("sensor", name, sensors.insert(name))),
+                check_name("sensor", name).and(listed_once("sensor", name, is_new)),
                 require(size.is_some() || !depot.is_empty(), || {
                     format!(
                         "sensor `{name}` has no depot; merged cells are saved only in their first row, so fill in each"

@@ -57,6 +57,7 @@ mod record;
 mod refleet;
 mod relabels;
 mod request;
+mod residues;
 mod retirements;
 mod revision;
 mod rewording;

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::effort::in_shares;
 use crate::{Catalog, DepotId, Layout, SensorNo, Version};
 
 /// A depot that has been away for more takes none of the versions that it has heard to be the roots'.
@@ -91,16 +92,18 @@ impl Catalog {
 
     /// Call after sensors may have been added.
     pub fn extend_lineages(&mut self) {
-        for depot in 0..self.depots.len() {
-            let entry = &self.depots[depot];
-            let ((known, before), count) =
-                (entry.lineage.changes.last().copied().unwrap_or_default(), entry.sensors.len());
-            if known < count {
-                let labels = |no: usize| Vec::from_iter(self.labels(depot as DepotId, no as SensorNo));
-                let added = Vec::from_iter((known..count).map(|no| (&entry.sensors[no].name, labels(no))));
-                let hash = xxh3_64(&postcard::to_stdvec(&(before, added)).expect("labels can be serialised"));
-                self.depots[depot].lineage.changes.push((count, hash));
-            }
+        let last = |depot: DepotId| self.depots[depot as usize].lineage.changes.last().copied().unwrap_or_default();
+        let mut grown = self.depot_ids();
+        grown.retain(|&depot| last(depot).0 < self.depots[depot as usize].sensors.len());
+        let change = |&depot: &DepotId| {
+            let ((known, before), sensors) = (last(depot), &self.depots[depot as usize].sensors);
+            let labels = |no: usize| Vec::from_iter(self.labels(depot, no as SensorNo));
+            let added = Vec::from_iter((known..sensors.len()).map(|no| (&sensors[no].name, labels(no))));
+            (sensors.len(), xxh3_64(&postcard::to_stdvec(&(before, added)).expect("labels can be serialised")))
+        };
+        let changes = in_shares(&grown, |share| Vec::from_iter(share.iter().map(change)));
+        for (depot, change) in grown.into_iter().zip(changes.concat()) {
+            self.depots[depot as usize].lineage.changes.push(change);
         }
     }
 }

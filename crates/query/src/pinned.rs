@@ -9,7 +9,7 @@ use indexmap::IndexSet;
 use serde::{Deserialize, Serialize};
 
 use crate::condition::Condition;
-use crate::rules::Residues;
+use crate::residues::Residues;
 use crate::{Catalog, DepotId, Predicate, SensorNo};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,9 +28,9 @@ impl Pinned {
         Pinned { sensors: sensors.collect(), predicates: predicates.into_iter().collect() }
     }
 
-    pub fn at(&self, depot: DepotId) -> impl Iterator<Item = (SensorNo, Predicate)> {
+    pub fn at(&self, depot: DepotId) -> impl Iterator<Item = (SensorNo, &Predicate)> {
         let sensors = self.sensors.get(&depot).into_iter().flatten();
-        sensors.map(|&(sensor, predicate)| (sensor, self.predicates[predicate as usize].clone()))
+        sensors.map(|&(sensor, predicate)| (sensor, &self.predicates[predicate as usize]))
     }
 
     pub fn of(&self, depot: DepotId, sensor: SensorNo) -> Predicate {

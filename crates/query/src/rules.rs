@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use foldhash::HashMap;
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -15,6 +14,7 @@ use crate::classes::Classes;
 use crate::condition::{Condition, Label};
 use crate::pinned::Pinned;
 use crate::query::{Flaw, duration};
+use crate::residues::Residues;
 use crate::sql::{self, Schema};
 use crate::unless::UnlessClause;
 use crate::{
@@ -391,17 +391,21 @@ impl<'a> MonitorCompiler<'a> {
         };
         let paces = Vec::from_iter((0..=SensorNo::MAX).zip(&depot.sensors).map(pace));
         for &mut (rule, whole, ref mut residues) in self.rules.iter_mut().filter(|it| it.1.is_for(id)) {
+            crate::effort::check();
             let (first, terms, pinned) = (monitors.len(), whole.terms_at(id), whole.pinned.as_deref());
-            let by_class = (pinned.is_none() && !residues.labels.contains(&Label::Sensor)).then_some(classes);
+            let by_class = (pinned.is_none() && !residues.reads(Label::Sensor)).then_some(classes);
             // Each is of a sensor, or else of a class.
             let predicates = match (pinned, by_class) {
                 (Some(pinned), _) => Vec::from_iter(pinned.at(id)),
-                (_, Some(classes)) => residues.among(depot, classes.firsts.iter().copied()).collect(),
-                _ => residues.at(depot).collect(),
+                (_, Some(classes)) => residues.among(depot, classes.firsts.iter().copied()),
+                _ => residues.among(depot, 0..depot.sensors.len() as SensorNo),
             };
+            if predicates.is_empty() {
+                continue;
+            }
             let (owners, mut of_owner) = (predicates.iter().map(|it| it.0), Vec::new());
-            for (owner, predicate) in &predicates {
-                of_owner.resize(usize::from(*owner) + 1, (predicate, None, None));
+            for &(owner, predicate) in &predicates {
+                of_owner.resize(usize::from(owner) + 1, (predicate, None, None));
             }
             for sensor in by_class.map_or_else(|| owners.clone().collect(), |classes| classes.sensors(owners.clone())) {
                 let owner = by_class.map_or(sensor, |classes| classes.of_sensor[usize::from(sensor)]);
@@ -446,51 +450,5 @@ impl<'a> MonitorCompiler<'a> {
             }
         }
         monitors
-    }
-}
-
-/// What is left of a condition once a sensor's labels are known. It is worked out once for each different row of them.
-pub(crate) struct Residues<'a> {
-    catalog: &'a Catalog,
-    condition: &'a Condition,
-    labels: Vec<Label>,
-    by_texts: HashMap<Vec<&'a str>, Predicate>,
-    /// A quicker way, for a condition that reads only sensors' own labels.
-    by_label_set: Option<Vec<Option<Predicate>>>,
-}
-
-impl<'a> Residues<'a> {
-    pub fn new(catalog: &'a Catalog, condition: &'a Condition) -> Residues<'a> {
-        let labels = condition.labels();
-        let by_label_set = labels.iter().all(|label| matches!(label, Label::OfSensor(_))).then(Vec::new);
-        Residues { catalog, condition, labels, by_texts: HashMap::default(), by_label_set }
-    }
-
-    /// Each of a depot's sensors that could satisfy the condition.
-    pub fn at(&mut self, depot: &'a DepotEntry) -> impl Iterator<Item = (SensorNo, Predicate)> {
-        self.among(depot, 0..depot.sensors.len() as SensorNo)
-    }
-
-    /// The same among some of them, each by its place there.
-    fn among(
-        &mut self,
-        depot: &'a DepotEntry,
-        sensors: impl Iterator<Item = SensorNo>,
-    ) -> impl Iterator<Item = (u16, Predicate)> {
-        let Residues { catalog, condition, labels, by_texts, by_label_set } = self;
-        sensors.map(usize::from).enumerate().filter_map(move |(place, number)| {
-            crate::effort::check();
-            let text = |label| catalog.label(depot, number, label);
-            let predicate = match by_label_set {
-                Some(known) => {
-                    known.resize(known.len().max(depot.label_sets[number] as usize + 1), None);
-                    known[depot.label_sets[number] as usize].get_or_insert_with(|| condition.residue(&text))
-                }
-                None => by_texts
-                    .entry(labels.iter().copied().map(text).collect())
-                    .or_insert_with(|| condition.residue(&text)),
-            };
-            predicate.can_hold().then(|| (place as u16, predicate.clone()))
-        })
     }
 }

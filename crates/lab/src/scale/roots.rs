@@ -46,6 +46,8 @@ impl Roots {
             sites.push(site(format!("root{number}"), Role::Root, ports.take(Site::ports(Role::Root))?));
         }
         sites.extend(fleet.hubs.iter().map(|hub| site(hub.name.clone(), Role::Hub, 0)));
+        let vault = std::path::absolute(dir)?.join("vault");
+        std::fs::create_dir_all(&vault)?;
         let (plan, folder) = (
             Plan {
                 sites,
@@ -53,7 +55,7 @@ impl Roots {
                 alerting: Default::default(),
                 certificate_life: None,
                 archive: None,
-                vault: None,
+                vault: Some(format!("file://{}", vault.display())),
             },
             Folder::new(dir)?,
         );

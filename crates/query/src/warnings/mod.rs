@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 pub(crate) use self::misspellings::{Usage, collect_constants};
 use crate::condition::{Condition, Label, as_number};
-use crate::rules::Residues;
+use crate::residues::Residues;
 use crate::unless::UnlessClause;
 use crate::{AlarmText, Catalog, QueryText, RuleText, Zone, sql};
 

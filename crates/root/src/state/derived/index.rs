@@ -104,10 +104,14 @@ impl SensorVersions {
 impl Index {
     pub fn new(catalog: &Catalog) -> Index {
         let depots = catalog.depot_ids();
-        let outlines = in_shares(&depots, |share| {
+        let compile = |share: &[DepotId]| {
             let mut compiler = catalog.compiler();
             Vec::from_iter(share.iter().map(|&depot| Arc::new(Outline::of(&compiler.layout(depot)))))
-        });
+        };
+        let outlines = match depots.len() > MANY_DEPOTS {
+            true => rayon::join(|| catalog.index_names(), || in_shares(&depots, compile)).1,
+            false => in_shares(&depots, compile),
+        };
         let mut index = Index { outlines: outlines.concat(), ..Index::default() };
         index.follow_fleet(catalog);
         index.follow_queries(catalog, 0, &depots);

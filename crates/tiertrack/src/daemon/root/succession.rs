@@ -49,16 +49,16 @@ impl Founding {
             "the token in --token-file has been revoked; put a new one there"
         );
         tracing::info!(
-            "founding the network from {}, which takes a minute for 7 million sensors",
+            "founding the network from {}, which takes half a minute for 7 million sensors",
             self.fleet.display()
         );
-        let catalog = {
-            let folder = tiertrack_query::Founding::read(&self.fleet)?;
-            folder.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
-            Box::new(folder.catalog)
-        };
-        State::check_founding(&catalog)?;
-        Ok(State::founding_commands(Command::Found { catalog, tuning: self.tuning, admin, time: time() }, file))
+        let folder = tiertrack_query::Founding::read(&self.fleet)?;
+        let catalog = Box::new(folder.catalog.clone());
+        std::thread::scope(|threads| {
+            threads.spawn(move || folder.warnings().iter().for_each(|warning| tracing::warn!("{warning}")));
+            State::check_founding(&catalog)?;
+            Ok(State::founding_commands(Command::Found { catalog, tuning: self.tuning, admin, time: time() }, file))
+        })
     }
 }
 
