@@ -181,6 +181,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [The root's cost follows what changed](a-roots-running-cost.md)
 - [Making a change cost what it touches](cost-follows-the-change.md)
 - [Editing a fleet by its difference](editing-by-difference.md)
+- [A change of fleet is worked out once](a-change-is-worked-out-once.md)
 - [Founding a national fleet](founding-a-national-fleet.md)
 - [Where the time goes in the national fleet](where-the-time-goes.md)
 

@@ -1,6 +1,6 @@
 # Making a change cost what it touches
 
-**Status.** It stands.
+**Status.** It stands. [A change of fleet is now worked out once](a-change-is-worked-out-once.md), and rules compile faster.
 
 **Problem.** Compiling cost sensors times queries. Every edit hashed each depot's sensors and compiled its rules again, and a change of fleet made the whole index anew.
 At 3.6 million sensors a new query took 2.5 s, and an edit of 1,000 sensors took 5 to 12 s in [the national rig](national-rig.md).

@@ -45,3 +45,20 @@ These read a few fields of every depot, and allocate only for those with trouble
 - A round of alarms looks at every source, clock and certificate, but keeps a sign only if it is not absent, or its depot has an alarm.
 
 `GET /api/v1/alarms` and `/api/v1/nodes` are not paged. With 10,000 depots away, each open page fetches about 2 MB of alarms a second. A search for sensors reads all their labels.
+
+## Why views did not last
+
+In [the run on many machines](where-the-time-goes.md), 2 of 5,000 views lasted 40 s. Three roots with the national fleet and no hubs showed the same on one machine: none of 5,000 lasted, and their 503 said that the reply had been dropped to make room.
+
+A view's frame shared the reader's table of all depots, and was charged for all of it, since a client that stalls would keep it alive. That is over 10 MB, so a dozen frames filled the pool, and each new one ended an older view. The lab's views had only been tried on small fleets.
+
+| Change | Why |
+|---|---|
+| A narrow frame keeps only its own depots | The cause. Charging it less would have let stalled clients hold gigabytes |
+| The pool keeps a running total | Each lease looked at every other, and a view takes three a second |
+| The screens of one beat share one barrier | Only 4,096 may wait for a round, and each took four locks |
+| A part of under 200 bytes is a stored block | Nearly all of a clinic's events are empty, and an encoder clears 300 kB |
+| A view reads only its own part of a window's page | It unpacked the rows of every depot |
+
+All 5,000 then lasted beside 200 screens, at a load of 190 on 32 cores. These were not timed apart. Each root used 21 to 25 core-seconds in 41 s, of which the 200 screens alone would take 10 to 15. So an event of a view costs about 0.25 ms.
+The floor is no work for a depot that has not changed. We left that, since a row also changes with the time, with holds and with its hub's allowances, and a missed change would be a wrong answer.
