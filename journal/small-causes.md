@@ -106,4 +106,4 @@ Random seeds still give no disk a reserve, so only cases try the usual path.
 
 Seed 7300039, whose roots took no changes, was the simulator's fault. It restored a backup that forked from the root's own `history`, and restored again before any leader had run.
 It took the second file from the forked state, so the roots rightly waited for the hubs' longer one. A real root rewrites its file only once a leader has read the vault, and now so does a simulated one.
-Seed 7300246 is [a known issue](../docs/known-issues/stuck-or-late/a-lone-hub-that-restarts-twice-in-a-burst-can-pass-the-limit.md) of the budget.
+Seed 7300246 was [a bug of the budget](bugs/bytes-that-nobody-counted.md).

@@ -1,6 +1,6 @@
 # A fleet that has shrunk to one hub passes the limit under repeated faults
 
-It is [open](../../docs/known-issues/stuck-or-late/a-fleet-that-has-shrunk-to-one-hub-can-pass-the-limit-under-repeated-faults.md), and no fix has been tried.
+It has since been [traced and mended](bytes-that-nobody-counted.md). What follows is from before.
 
 **Found by** the controls of a case that was meant to show restored roots keeping their backup's limit. They failed too.
 

@@ -148,6 +148,7 @@ pub struct Hub {
     /// When a member was last parked, or all of them were away.
     parked_at: Mono,
     backlogs: cohort::backlog_pace::BacklogPacer,
+    bulk: uplink::bulk::Bulk,
     past: past::PastPacer,
     allowances: Allowances,
     subtotals: cohort::subtotals::Subtotals,
@@ -204,7 +205,8 @@ impl Hub {
             held: BTreeMap::new(),
             parked_at: Mono::ZERO,
             held_told_at: Mono::LONG_AGO,
-            backlogs: cohort::backlog_pace::BacklogPacer::new(clock),
+            backlogs: Default::default(),
+            bulk: Default::default(),
             past: past::PastPacer::default(),
             allowances: Allowances::default(),
             subtotals: Default::default(),
@@ -356,6 +358,7 @@ impl Hub {
         let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
         self.take_back_past_moves();
         self.stage_backlog();
+        self.ask_for_bulk();
         let (close_at, report_at) = (self.close_inquiries(), self.report_if_due());
         self.tell_of_unlisted();
         self.revise_if_due();
@@ -457,6 +460,7 @@ impl Hub {
     }
 
     fn hear_heartbeat(&mut self, heartbeat: RootHeartbeat) {
+        self.bulk.hear(self.uplink.active(), heartbeat.bulk);
         let root_clock = self.uplink.root_clock();
         self.root_delay =
             root_clock.map_or(Duration::ZERO, |root| root.at(self.clock).saturating_since(heartbeat.clock));

@@ -17,6 +17,9 @@ pub struct Answers {
     pub time: i64,
     /// Hubs whose reports are being slowed because they have used up their part of the traffic limit.
     pub throttled: Vec<String>,
+    /// The milliseconds between a hub's reports: one beat, or two while the traffic limit is mostly in use.
+    #[serde(default)]
+    pub spacing: i64,
     /// Every depot in the fleet.
     pub sources: Vec<Source>,
     /// Depots that have left the fleet. What they reported stays in its windows.

@@ -9,10 +9,45 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::{HubReport, HubToRoot};
 use crate::packets::ip_bytes;
+use crate::time::Duration;
 
 /// How far past its credit a hub may be. Half is for asides, such as a request for more. The rest spares such requests, each of
 /// which costs more than most messages.
 pub const OVERDRAFT: u64 = 1000;
+
+/// How far apart every hub's routine reports are. Either keeps depots fresh.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Spacing {
+    #[default]
+    OneBeat,
+    /// A report for two beats costs a third more than a report for one.
+    TwoBeats,
+}
+
+impl Spacing {
+    pub fn beats(self) -> i64 {
+        match self {
+            Spacing::OneBeat => 1,
+            Spacing::TwoBeats => 2,
+        }
+    }
+
+    pub fn time(self, beat: Duration) -> Duration {
+        self.beats() * beat
+    }
+}
+
+/// The least bulk that is granted at once to a hub with this share of a minute, and the most that it asks for a backlog.
+pub fn bulk_pieces(share: u64) -> [u64; 2] {
+    [32, 8].map(|part| (share / part).clamp(300, 16_000))
+}
+
+impl HubToRoot {
+    /// Whether it is a hub's word for a beat, and not a hurried report or a piece of a backlog.
+    pub fn is_routine(&self) -> bool {
+        matches!(self, HubToRoot::Report(HubReport { beats: 1.., .. }) | HubToRoot::Idle(_))
+    }
+}
 
 /// All figures are IP bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +83,7 @@ impl Credit {
                 self.needed = self.spent.saturating_add(*bytes);
                 self.asked_with = (self.granted, *bytes);
             }
-            HubToRoot::Report(HubReport { beats: 1.., .. }) | HubToRoot::Idle(_) => {
+            _ if message.is_routine() => {
                 (self.reports, self.reported_with) = ([cost, self.reports[0]], self.granted);
             }
             // These may overtake a held message, and must not leave it short.

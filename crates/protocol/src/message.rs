@@ -12,6 +12,7 @@ use tiertrack_records::fetch::{Answer, Ask, TotalsId, TotalsPart};
 pub use tiertrack_series::{Arrival, Moves};
 
 use crate::archival::{Archived, Legend, Supplied};
+use crate::credit::Spacing;
 use crate::cursor::LostRange;
 use crate::enrolment::{self, NodeFacts, RequestId};
 use crate::history::{Block, Head};
@@ -410,6 +411,8 @@ pub enum HubToRoot {
     Awaiting(Vec<(String, crate::fetch::Awaited)>),
     /// Comes before [`HubToRoot::Resumed`], if a heartbeat has given a later version than [`Sync::known_to`].
     KnowsOfLater,
+    /// Asks for up to so many bytes of [`RootHeartbeat::bulk`]. One grant answers it.
+    WantBulk(u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -831,6 +834,9 @@ pub struct RootHeartbeat {
     pub applied: (u64, u64),
     /// The total of the IP bytes that the hub may send on this link.
     pub granted: u64,
+    /// The part of that which is for backlogs and history.
+    pub bulk: u64,
+    pub spacing: Spacing,
     /// The network has budget to spare for work that can wait.
     pub has_spare: bool,
     pub usage: Usage,

@@ -20,6 +20,7 @@ use tiertrack_query::{Millis, StaleAfter};
 
 use crate::Tuning;
 use crate::clock::LogClock;
+use crate::credit::Spacing;
 use crate::time::Duration;
 
 const fn millis(count: i64) -> Duration {
@@ -58,6 +59,8 @@ pub const PATIENT_DIALS: usize = 4;
 pub const DIAL_EVERY: Duration = millis(600);
 /// The pace at which a missing standby link is dialled again.
 pub const REDIAL_EVERY: Duration = secs(5);
+/// A hub that a root has turned away dials again after this long.
+pub const REFUSED_WAIT: Duration = REDIAL_EVERY.times(4);
 /// A lone hub with no record of its last run waits this long before it dials. A handshake this often is half of its limit.
 pub const UNKNOWN_DEBT_WAIT: Duration = secs(6);
 /// A depot's idle link is tried this often, so that address translators on the way keep it. That costs 1.1 B/s.
@@ -99,8 +102,8 @@ pub const LONGEST_WAIT_FOR_SPARE: Duration = secs(60);
 impl Tuning {
     /// A hub that may speak, and has said nothing for this long, is down. One report can follow its beat at once, and
     /// the next wait for a slow depot and then lose a packet. It is 2.9 s by default.
-    pub fn hub_overdue(self) -> Duration {
-        self.beat + GATHER + WIRED_LOSS
+    pub fn hub_overdue(self, spacing: Spacing) -> Duration {
+        spacing.time(self.beat) + GATHER + WIRED_LOSS
     }
 
     /// A depot whose last confirmation is this old when its hub reports is overdue. One missed beat makes it `beat` plus
@@ -122,9 +125,6 @@ pub const OLD_ENTRY_EVERY: Duration = millis(500);
 pub const PIECE_TAKES: Duration = millis(500);
 /// How long the records of an outage may hold up the report that ends it. Until they are at a hub, a lost disk would take them with it.
 pub const BACKLOG_DELAYS_REPORT: Duration = secs(5);
-/// With no budget to spare, a backlog may slow its hub's reports until they are this far apart. One more such gap, while a piece
-/// waits for credit, still leaves depots within [`LEAST_FRESHNESS`].
-pub const PROMPT_REPORTS: Duration = millis(2700);
 /// While a hub's message waits for credit, it looks this often for more depots whose requests are behind that.
 pub const UNHEARD_EVERY: Duration = secs(10);
 /// How long a hub keeps the pieces of a backlog whose depot has gone away.

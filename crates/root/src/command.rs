@@ -137,6 +137,8 @@ pub enum LinkEvent {
     },
     /// It is of no hub of the fleet, and no link.
     Outsider(Box<crate::state::restore::Proof>),
+    /// A hub of this name has dialled, and is not in the fleet.
+    TurnedAway(String),
 }
 
 impl Command {

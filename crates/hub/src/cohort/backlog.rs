@@ -134,8 +134,7 @@ impl Hub {
 
     /// Sends the next piece, or publishes a backlog whose pieces are all at the root. The root keeps one for each hub.
     pub(crate) fn stage_backlog(&mut self) {
-        let (clock, has_spare) = (self.clock, self.has_spare_budget());
-        self.backlogs.pass_time(clock, has_spare, self.members.first(MemberIndex::Staging).is_some());
+        let clock = self.clock;
         if clock >= self.arriving_until {
             let idle = self.arriving.extract_if(.., |_, arriving| clock - arriving.heard_at >= PIECES_KEPT);
             // Its next report would lack them.
@@ -164,13 +163,13 @@ impl Hub {
         let Some(Backlog { items, piece, staged_at, .. }) = member.backlog.as_deref_mut() else { return };
         *staged_at = None;
         let Some(((bytes, root_clock), stream)) = due.zip(self.stream.as_mut()) else { return };
-        self.backlogs.note_piece(&next, self.clock);
         let range = items.piece(next.sent, (*piece).max(bytes / 4), bytes);
         let (count, (entries, events)) = (range.len(), items.get(range));
         let report =
             stream.stage(next.id, entries.iter().copied().collect(), events.to_vec(), root_clock.at(self.clock));
         let cost = self.uplink.send(&HubToRoot::Report(report), &mut self.out).max(1) as usize;
         *piece = (count * bytes / cost).min(4 * count).clamp(*PIECE_ENTRIES.start(), *PIECE_ENTRIES.end());
+        self.note_piece(&next, cost as u64);
     }
 
     /// If this depot has a backlog here: the one that is being sent, and how many of its items have gone.

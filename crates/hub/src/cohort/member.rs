@@ -510,6 +510,15 @@ impl Member {
         self.batches.iter().filter(|batch| batch.0 > self.told.cursor.time).flat_map(|batch| &batch.2)
     }
 
+    pub fn has_untold_excursion(&self) -> bool {
+        self.untold_excursions().any(|event| event.stage.run().is_some())
+    }
+
+    /// How far its cursor is past the last that the root was told.
+    pub fn untold_time(&self) -> Duration {
+        Duration::between(self.told.cursor.time.max(0), self.cursor.time.max(0))
+    }
+
     /// When the first excursion that the root may not have listed was confirmed.
     pub fn first_unlisted(&self) -> Option<Time> {
         let is_new = |event: &&ExcursionEvent| event.stage.run().is_some();

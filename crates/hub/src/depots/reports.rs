@@ -36,7 +36,7 @@ impl Hub {
         }
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
         let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
-        let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);
+        let is_straggler = self.schedule.has_had_turn(beat) && told_confirmed.is_some_and(missed_beat);
         // The beat's own report may have crossed with a hurry, and been taken for the answer to it.
         let is_hurried = link.session.has_reported_in(beat) && clock - link.session.prompted_at() < self.tuning.beat;
         let is_awaited = link.stage() == Stage::Opened || is_hurried || is_straggler;

@@ -6,7 +6,9 @@
 //!
 //! Every byte that goes up passes through here. Messages spend [`Credit`], and dials spend a token bucket.
 
+pub mod bulk;
 pub mod schedule;
+mod spacing;
 mod spreading;
 mod unlisted;
 
@@ -18,11 +20,12 @@ use tiertrack_protocol::history::Head;
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{HubToRoot, NameFilter, RootHeartbeat, RootToHub, Sync, Usage};
 use tiertrack_protocol::packets::{
-    CLIENT_HELLO_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, IN_USE_PERCENT, SYN_BYTES, ip_bytes,
+    CLIENT_HELLO_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, IN_USE_PERCENT, OPENING_BYTES, SYN_BYTES,
+    ip_bytes,
 };
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{
-    ANSWER, DIAL_EVERY, DIAL_LIFE, GATHER, GIVE_UP, LEADERLESS, MINUTE, PATIENT_DIALS, REDIAL_EVERY,
+    ANSWER, DIAL_EVERY, DIAL_LIFE, GATHER, GIVE_UP, LEADERLESS, MINUTE, PATIENT_DIALS, REDIAL_EVERY, REFUSED_WAIT,
     ROOT_TO_HUB_HEARTBEAT, STALE_AFTER, TIMELY, UNHEARD_EVERY, WIRED_LOSS,
 };
 use tiertrack_protocol::wire::{self, Decoder, Encoder};
@@ -295,6 +298,9 @@ impl Uplink {
             self.failed_dials = 0;
             out.send(conn, link.encoder.encode(&HubToRoot::Hello { run: self.run, seeking }));
         }
+        // Dials race while no root answers, and the bucket may have had enough for only one to win.
+        let tokens = self.tokens.0 / 1000;
+        self.close_where(clock, out, |link| link.stage != Stage::Open && link.dial_cost + tokens < HANDSHAKE_BYTES);
     }
 
     pub fn closed(&mut self, clock: Mono, conn: Conn) {
@@ -379,8 +385,8 @@ impl Uplink {
             }
             RootToHub::WantHead => link.say(&HubToRoot::HasHistory(self.history), out),
             RootToHub::Refused => {
-                // It has no budget, so what it sends comes out of the margin.
-                self.dialled_at = clock + 4 * REDIAL_EVERY;
+                // The budget leaves room for it to come back this often.
+                self.dialled_at = clock + REFUSED_WAIT;
                 return Err("the root says that this hub is revoked or not in the fleet".to_owned());
             }
             _ => {}
@@ -405,6 +411,9 @@ impl Uplink {
         (self.active, self.overdraft) = (Some(conn), sync.share / 60);
         self.put_off_return(clock);
         let link = self.links.iter_mut().find(|link| link.conn == conn).expect("the caller found it");
+        if link.credit.granted == 0 {
+            link.pay(&mut self.tokens.0, HANDSHAKE_BYTES + OPENING_BYTES);
+        }
         // Roots that have been restored do not know what was sent in the last minute.
         let (restore_id, generation) = self.synced_earlier.take().unwrap_or(self.synced);
         let is_news = sync.restore_id != restore_id || sync.generation < generation;

@@ -1,27 +1,30 @@
 //! When a hub speaks to the root.
 //!
 //! Depots report on the hub's beat, and the hub follows as soon as the last of them is in, so the two waits do not add.
-//! It says something in every beat that it has credit for, since the root takes silence for failure. Without credit
+//! It says something in every beat that it has credit for, or in every second if that is the [spacing](super::spacing), since the root takes silence for failure. Without credit
 //! nothing queues up: a later report covers more.
 
 use crate::Hub;
 use crate::cohort::member::Member;
+use tiertrack_protocol::credit::Spacing;
 use tiertrack_protocol::message::HubToRoot;
 use tiertrack_protocol::packets::IN_USE_PERCENT;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::{ANSWER, BURST_LULL, BURST_WAIT, GATHER, PROMPT_REPORTS, RULE_REPORT_WAIT, STEADY};
+use tiertrack_protocol::timing::{ANSWER, BURST_LULL, BURST_WAIT, GATHER, RULE_REPORT_WAIT, STEADY};
 
 #[derive(Default)]
 pub(crate) struct Schedule {
-    /// The last beat that was reported, and the last in which anything was said.
+    /// The last beat that was reported, the last that was reported or left out, and the last in which anything was said.
     reported: i64,
+    passed: i64,
     spoke: i64,
     /// The last beat in which revisions had their turn.
     revised: i64,
     /// A report is wanted ahead of the beat.
     is_hurried: bool,
-    /// When the last two beats' reports were made, the latest first.
-    reported_at: [Mono; 2],
+    /// When the last routine report was made.
+    reported_at: Mono,
+    pub(super) excursions: super::spacing::Excursions,
     /// A report that could not be made is not tried again before this.
     retry_at: Mono,
     /// Until when reports wait for their beat even if they are hurried.
@@ -37,17 +40,18 @@ impl Schedule {
         self.is_hurried
     }
 
-    /// Whether there have been two reports since this time, with so little between them that a short message could have gone too.
-    pub fn is_prompt_since(&self, since: Mono) -> bool {
-        self.reported_at[1] > since && self.reported_at[0] - self.reported_at[1] <= PROMPT_REPORTS
+    /// Whether the hub has just missed a beat for want of credit.
+    pub fn is_throttled(&self, clock: Mono) -> bool {
+        clock < self.throttled_until
     }
 
     pub fn has_reported_since(&self, since: Mono) -> bool {
-        self.reported_at[0] > since
+        self.reported_at > since
     }
 
-    pub fn has_reported(&self, beat: i64) -> bool {
-        self.reported >= beat
+    /// Whether this beat's report has been made, or left out.
+    pub fn has_had_turn(&self, beat: i64) -> bool {
+        self.passed >= beat
     }
 }
 
@@ -102,7 +106,7 @@ impl Hub {
     pub(crate) fn revise_if_due(&mut self) {
         let (beat, period) = (self.beat(), self.tuning.beat);
         let into_beat = self.clock - self.clock.round_down(period);
-        let is_gathered = self.schedule.has_reported(beat) || into_beat >= GATHER.min(period / 2);
+        let is_gathered = self.schedule.has_had_turn(beat) || into_beat >= GATHER.min(period / 2);
         let is_lull = is_gathered && into_beat <= 3 * period / 4;
         if self.schedule.revised < beat && self.has_revisions_for(is_lull) {
             self.schedule.revised = beat;
@@ -136,18 +140,26 @@ impl Hub {
     pub(crate) fn report_if_due(&mut self) -> Mono {
         let (beat, period) = (self.beat(), self.tuning.beat);
         let gathered_at = self.gathered_at();
-        let is_routine = beat > self.schedule.reported && (self.clock >= gathered_at || self.has_gathered());
+        let is_routine = beat > self.schedule.passed && (self.clock >= gathered_at || self.has_gathered());
         let next = if self.clock < gathered_at { gathered_at } else { self.clock.next_multiple(period) };
         // A hub that has just missed a beat for want of credit would pay for a hurried report with the next beat's.
         if self.uplink.blocked_for(self.clock) >= period {
             self.schedule.throttled_until = self.clock + 2 * period;
         }
-        let is_hurried = self.schedule.is_hurried && self.clock >= self.schedule.throttled_until;
+        let is_hurried = self.schedule.is_hurried && !self.schedule.is_throttled(self.clock);
         if !self.uplink.is_free() || self.uplink.is_blocked() || !(is_routine || is_hurried) {
             return next;
         }
         if self.clock < self.schedule.retry_at {
             return next.min(self.schedule.retry_at);
+        }
+        let spacing = self.spacing();
+        let is_in_turn =
+            spacing == Spacing::OneBeat || (is_routine && beat - self.schedule.reported >= spacing.beats());
+        if !is_in_turn && !self.is_report_pressing(is_routine) {
+            self.schedule.is_hurried = false;
+            self.schedule.passed = if is_routine { beat } else { self.schedule.passed };
+            return next;
         }
         self.tell_of_rivals();
         if !self.uplink.is_free() {
@@ -167,13 +179,13 @@ impl Hub {
             if let Some(report) = self.compose(beats.try_into().unwrap_or(u32::MAX)) {
                 let message = HubToRoot::Report(report.clone());
                 self.uplink.send(&message, &mut self.out);
+                self.note_excursions();
                 self.take_as_sent(&report);
                 self.schedule.spoke = beat;
             }
             self.schedule.is_hurried = false;
-            self.schedule.reported = if is_routine { beat } else { self.schedule.reported };
             if is_routine {
-                self.schedule.reported_at = [self.clock, self.schedule.reported_at[0]];
+                (self.schedule.reported, self.schedule.passed, self.schedule.reported_at) = (beat, beat, self.clock);
             }
             self.lend();
         } else {

@@ -6,6 +6,7 @@
 
 mod control_room;
 mod estimates;
+mod incidents;
 mod lags;
 pub mod large_hub;
 mod network;

@@ -13,7 +13,7 @@ use crate::bench::schedule::Target;
 use crate::bench::workload::Workload;
 
 /// A depot is current once it is not stale, and is covered past its return and to within a beat and a second.
-const CURRENT_WITHIN: Millis = 3000;
+pub(super) const CURRENT_WITHIN: Millis = 3000;
 
 /// A time is null if the run ended first.
 pub(super) fn figures(

@@ -12,7 +12,7 @@ use tiertrack_root::{Command, LinkEvent, State};
 
 use super::control_room::ControlRoom;
 use super::node::START;
-use super::recovery;
+use super::{incidents, recovery};
 use crate::bench::excursions::FAILED_FROM;
 use crate::bench::plan::Variant;
 use crate::bench::workload::Workload;
@@ -24,6 +24,8 @@ const UNLISTED_ALARM_AFTER: Millis = 5000;
 pub(super) struct Sighting {
     pub at: Millis,
     pub depot: usize,
+    /// The hub that it was shown under.
+    pub hub: Option<usize>,
     is_waived: bool,
     pub is_stale: bool,
     pub age: Millis,
@@ -35,6 +37,8 @@ pub struct Tally<'a> {
     /// The total at each second.
     ingress: Vec<i64>,
     sightings: Vec<Sighting>,
+    /// The spacing of reports at each second in which the roots answered.
+    spacings: Vec<Millis>,
     /// By kind of message, their number and what the roots charged for them.
     costs: BTreeMap<String, (u64, i64)>,
     /// When each depot's first failed unit was confirmed, and when the root listed it.
@@ -45,8 +49,8 @@ pub struct Tally<'a> {
 
 impl<'a> Tally<'a> {
     pub fn new(fleet: &'a Fleet, is_traced: bool) -> Self {
-        let (sightings, costs, first_listings, first_alerts) = Default::default();
-        Tally { fleet, is_traced, ingress: vec![0], sightings, costs, first_listings, first_alerts }
+        let (sightings, spacings, costs, first_listings, first_alerts) = Default::default();
+        Tally { fleet, is_traced, ingress: vec![0], sightings, spacings, costs, first_listings, first_alerts }
     }
 
     /// Call after every step.
@@ -57,6 +61,7 @@ impl<'a> Tally<'a> {
         }
         self.ingress.push(ingress);
         let Some(answers) = room.answers(at) else { return };
+        self.spacings.push(answers.spacing);
         if self.is_traced {
             let (minute, stale) = (
                 ingress - self.ingress[self.ingress.len().saturating_sub(61)],
@@ -69,7 +74,8 @@ impl<'a> Tally<'a> {
             let home = &self.fleet.hubs[self.fleet.depots[depot].home];
             let is_waived = answers.throttled.iter().any(|hub| source.hub == hub || hub == home);
             let age = START + at - source.covered_to.unwrap_or(START);
-            self.sightings.push(Sighting { at, depot, is_waived, is_stale: source.stale, age });
+            let hub = self.fleet.hubs.iter().position(|hub| source.hub == hub);
+            self.sightings.push(Sighting { at, depot, hub, is_waived, is_stale: source.stale, age });
         }
     }
 
@@ -133,7 +139,15 @@ impl<'a> Tally<'a> {
             let with_path = firsts.iter().filter(|&(&depot, &(from, to))| faults.has_path(depot as usize, from, to));
             p99(with_path.map(|(_, (from, to))| to - from).collect())
         };
+        let recoveries = incidents::recoveries((self.fleet, state.catalog()), faults, &self.sightings);
+        println!("\n| slowest recoveries | from | depot | ms |\n|---|---|---|---|");
+        for it in recoveries.iter().rev().take(5) {
+            println!("| {:?} of {} | {} | {} | {} |", it.outage.fault, it.outage.node, it.from, it.slowest, it.took);
+        }
         let mut figures = json!({
+            "spacing_mean_ms": self.spacings.iter().sum::<Millis>() / self.spacings.len().max(1) as Millis,
+            "recovery_p50_ms": recoveries.get(recoveries.len() / 2).map(|it| it.took),
+            "recovery_p99_ms": p99(recoveries.iter().map(|it| it.took).collect()),
             "ingress_mean": round(self.ingress[seconds] as f64 / limit / seconds as f64),
             "ingress_worst_60s": round(worst_minute as f64 / limit / 60.0),
             "waived_fraction": fraction(|it| it.is_waived),

@@ -41,7 +41,9 @@ pub fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
             waits.len() <= MOST_DEPOTS && waits.iter().all(|(name, it)| name.len() <= LONGEST_NAME && it.is_bounded()),
             "it names too many that are awaited",
         ),
-        HubToRoot::Want(bytes) => require(*bytes <= MOST_WANTED, "it wants more than any message costs"),
+        HubToRoot::Want(bytes) | HubToRoot::WantBulk(bytes) => {
+            require(*bytes <= MOST_WANTED, "it wants more than any message costs")
+        }
         HubToRoot::Elapsed(read, ago) | HubToRoot::Resumed { elapsed: Some((read, ago)), .. } => {
             require(is_time(read.as_millis()) && is_time(ago.as_millis()), "its count of the budget's clock is no time")
         }

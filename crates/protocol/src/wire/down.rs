@@ -15,6 +15,7 @@ use super::sync::LastSync;
 use super::table::{Id, Sort, Table};
 use super::trend::Trend;
 use super::{Format, Message, depot_config};
+use crate::credit::Spacing;
 use crate::message::{HubHeartbeat, HubToDepot, LayoutChange, Revision, RootHeartbeat, RootToHub, Welcome};
 use crate::time::ClockOffset;
 use crate::warrant::{Terms, Warrant};
@@ -105,6 +106,7 @@ pub struct ToHub {
     seq: Trend,
     grant: u64,
     granted: u64,
+    bulk: u64,
     today: i64,
     usage: [u8; 30],
     leaders: u64,
@@ -150,6 +152,8 @@ impl RootToHub {
                 wall,
                 applied: (generation, seq),
                 granted,
+                bulk,
+                spacing,
                 has_spare,
                 usage,
                 has_leader,
@@ -164,6 +168,10 @@ impl RootToHub {
                 coder.int(Field::Serial, &[0], model.generation.into(), generation);
                 model.seq.code(coder, Field::Serial, 1, seq);
                 coder.int(Field::Amount, &[1], model.granted.into(), granted);
+                coder.int(Field::Amount, &[4], model.bulk.into(), bulk);
+                model.bulk = *bulk;
+                let is_spaced = coder.is(Field::Flag, &[4], *spacing == Spacing::TwoBeats);
+                *spacing = if is_spaced { Spacing::TwoBeats } else { Spacing::OneBeat };
                 *has_spare = coder.is(Field::Flag, &[2], *has_spare);
                 for (part, last) in usage.0.iter_mut().zip(&mut model.usage) {
                     coder.int(Field::Amount, &[2], (*last).into(), part);

@@ -8,6 +8,7 @@ use proptest::option::of;
 use proptest::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tiertrack_protocol::credit::Spacing;
 use tiertrack_protocol::message::*;
 use tiertrack_protocol::time::{ClockOffset, Mono};
 use tiertrack_protocol::unread::{OwedRecheck, UnreadRuns};
@@ -357,6 +358,8 @@ pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
                     wall,
                     applied,
                     granted,
+                    bulk: granted / 5,
+                    spacing: if is_busy { Spacing::TwoBeats } else { Spacing::OneBeat },
                     has_spare,
                     usage: Usage([6 * u8::from(is_busy); 30]),
                     today: wall / 2,

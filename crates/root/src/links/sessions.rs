@@ -20,7 +20,7 @@ use crate::command::{Forwarded, LinkEvent, Mail, RootId};
 use crate::state::configs::Draft;
 use crate::{Applied, Forward, LeaderClock, Receipt, State};
 use tiertrack_protocol::clock::PeerClock;
-use tiertrack_protocol::credit::{Credit, OVERDRAFT};
+use tiertrack_protocol::credit::{Credit, OVERDRAFT, Spacing};
 use tiertrack_protocol::enrolment::{Reply, Request, RequestId};
 use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
 use tiertrack_protocol::message::{HubToRoot, RootHeartbeat, RootToHub};
@@ -32,7 +32,7 @@ use tiertrack_protocol::timing::{
     SILENCE_WHILE_BEHIND, TICK, WIRED_LOSS,
 };
 use tiertrack_protocol::wire::{Decoder, Encoder, WireError};
-use tiertrack_protocol::{Conn, Effects, Event, Now, Peer, Traffic, validate};
+use tiertrack_protocol::{Conn, Effects, Event, Now, Peer, Traffic, Tuning, validate};
 
 /// Messages from one hub in one tick. An honest hub sends a handful.
 const MOST_MESSAGES: u32 = 200;
@@ -60,6 +60,7 @@ struct Session {
     is_active: bool,
     credit: Credit,
     repaid: u64,
+    bulk: u64,
     /// What has been counted of an unfinished message. And what has yet to be forwarded, on credit and otherwise.
     partial: u64,
     unreported: (u64, u64),
@@ -81,6 +82,7 @@ struct Session {
     heartbeat_due_at: Mono,
     told_time: Option<ClockOffset>,
     told_leader: bool,
+    told_spacing: Spacing,
     /// It is catching up, and was last told that there is no budget to spare.
     awaits_spare: bool,
     /// Every packet makes the hub send one back, so what can wait rides with the next heartbeat.
@@ -114,8 +116,7 @@ pub struct Sessions {
     version: Option<u64>,
     ticked: LeaderClock,
     tick_at: Mono,
-    beat: Duration,
-    overdue: Duration,
+    tuning: Tuning,
     inquiries: BTreeMap<u64, PendingInquiry>,
     /// The inquiries that have gone to the hubs have used up their gaps until this time.
     asked_until: Mono,
@@ -144,8 +145,7 @@ impl Sessions {
             version: None,
             ticked: LeaderClock::default(),
             tick_at: now.mono,
-            beat: Duration::ZERO,
-            overdue: Duration::ZERO,
+            tuning: Tuning::default(),
             inquiries: BTreeMap::new(),
             asked_until: now.mono,
             enrolments: VecDeque::new(),
@@ -187,7 +187,7 @@ impl Sessions {
 
     /// Give it a tick only when nothing is waiting to be read, since hubs are judged by their silence then.
     pub fn step(&mut self, now: Now, state: &State, event: Event) -> Effects {
-        (self.beat, self.overdue) = (state.tuning.beat, state.tuning.hub_overdue());
+        self.tuning = state.tuning;
         match event {
             Event::Tick => self.tick(now, state),
             Event::Reached(_) | Event::Connected(_) => {}
@@ -246,7 +246,7 @@ impl Sessions {
         let has_news = |link: &Session| {
             (link.awaits_spare && has_spare)
                 || link.told_leader != has_leader
-                || (link.is_active && has_stepped(link.told_time))
+                || (link.is_active && (has_stepped(link.told_time) || link.told_spacing != state.spacing()))
         };
         let is_due = |link: &Session| link.has_said_hello && (link.heartbeat_due_at <= now.mono || has_news(link));
         for conn in self.links.iter().filter(|(_, link)| is_due(link)).map(|(&conn, _)| conn).collect::<Vec<_>>() {
@@ -349,16 +349,23 @@ impl Sessions {
                 Mail::Credit(grant) => {
                     // A link that has just become active has to answer its sync, with credit or without.
                     if link.credit.is_blocked() && link.credit.spent > 0 {
-                        link.silent_at = link.silent_at.max(now.mono + self.overdue);
+                        link.silent_at = link.silent_at.max(now.mono + self.tuning.hub_overdue(link.told_spacing));
                         link.excused_until = now.mono + ANSWER;
                     }
-                    (link.credit.granted, link.repaid) = (grant.credit, grant.repaid);
+                    (link.credit.granted, link.repaid, link.bulk) = (grant.credit, grant.repaid, grant.bulk);
                     due.insert(conn);
                 }
-                Mail::Send(message @ Draft { message: RootToHub::Grants { urgent: false, .. }, .. }) => {
+                // Every move changes the grants of many hubs. One that reports less often has less use for each change.
+                Mail::Send(message @ Draft { message: RootToHub::Grants { urgent, .. }, .. }) => {
                     link.waiting.push(message);
-                    link.heartbeat_due_at =
-                        link.heartbeat_due_at.min(link.heartbeat_sent_at + ROOT_TO_HUB_HEARTBEAT / 2);
+                    let gap = match (link.told_spacing, urgent) {
+                        (Spacing::OneBeat, true) => Duration::ZERO,
+                        (Spacing::OneBeat, false) => ROOT_TO_HUB_HEARTBEAT / 2,
+                        (Spacing::TwoBeats, true) => Spacing::TwoBeats.time(self.tuning.beat),
+                        (Spacing::TwoBeats, false) => ROOT_TO_HUB_HEARTBEAT,
+                    };
+                    link.heartbeat_due_at = link.heartbeat_due_at.min(link.heartbeat_sent_at + gap);
+                    due.extend((urgent && link.heartbeat_due_at <= now.mono).then_some(conn));
                 }
                 Mail::Send(message @ Draft { message: RootToHub::Revise(_), .. }) => {
                     link.waiting.push(message);
@@ -473,6 +480,7 @@ impl Sessions {
                 tracing::warn!(hub = peer.name, "refusing a hub that is revoked or not in the fleet");
                 if !state.is_revoked(peer.serial) && self.unapplied.len() < MOST_UNAPPLIED {
                     let signposts = state.index.hubs.get(&peer.name).and_then(|&hub| state.signposts(hub));
+                    self.push(now, HubId::MAX, 0, (0, 0), LinkEvent::TurnedAway(peer.name.clone()));
                     return self.outsiders.greet(now.mono, conn, peer, signposts, &mut self.encoder.out);
                 }
                 self.encoder.out.send(conn, Encoder::default().encode(&RootToHub::Refused));
@@ -491,6 +499,7 @@ impl Sessions {
             is_active: false,
             credit: Credit::default(),
             repaid: 0,
+            bulk: 0,
             partial: 0,
             unreported: (0, HANDSHAKE_BYTES),
             reported: 0,
@@ -505,6 +514,7 @@ impl Sessions {
             heartbeat_due_at: Mono::NEVER,
             told_time: self.wall_offset,
             told_leader: true,
+            told_spacing: Spacing::OneBeat,
             awaits_spare: false,
             waiting: Vec::new(),
             revised_at: now.mono - REVISE_EVERY,
@@ -536,7 +546,7 @@ impl Sessions {
             // A hub may be waiting for a leader that is behind, but not long after its last message has been applied.
             if is_held_up || (state.is_behind() && applied_to - link.heard_at < SILENCE_WHILE_BEHIND) {
                 link.silent_at = link.silent_at.max(now.mono + ANSWER + WIRED_LOSS);
-                link.excused_until = now.mono + self.beat;
+                link.excused_until = now.mono + self.tuning.beat;
             }
             link.heard_this_tick = if is_routine { 0 } else { link.heard_this_tick };
             link.unreported.1 += self.encoder.take_acknowledgements(conn);
@@ -606,7 +616,11 @@ impl Sessions {
                 (link.credit.spent, link.unreported.0) = (link.credit.spent + rest, link.unreported.0 + rest);
                 link.credit.note(&message, cost);
                 let is_beat = matches!(message, HubToRoot::Report(_) | HubToRoot::Idle(_) | HubToRoot::Resumed { .. });
-                link.silent_at = if is_beat { now.mono + self.overdue } else { link.silent_at.max(now.mono + GATHER) };
+                link.silent_at = if is_beat {
+                    now.mono + self.tuning.hub_overdue(link.told_spacing)
+                } else {
+                    link.silent_at.max(now.mono + GATHER)
+                };
             } else {
                 return Err("it spoke on a link that is not active".to_owned());
             }
@@ -642,7 +656,7 @@ impl Sessions {
             (link.partial, link.credit.spent) = (link.partial + more, link.credit.spent + more);
             link.unreported =
                 (link.unreported.0 + more, link.unreported.1 + if shares_a_packet { 0 } else { ip_bytes(1) });
-            (link.silent_at, link.measured) = (now.mono + self.overdue, measured);
+            (link.silent_at, link.measured) = (now.mono + self.tuning.hub_overdue(link.told_spacing), measured);
         }
         let spent = if link.is_active { link.credit.spent } else { link.decoder.buffered() as u64 };
         if spent > link.credit.granted + OVERDRAFT {
@@ -714,12 +728,19 @@ impl Sessions {
             state.leader.count + u64::from(self.has_lost_leader),
         );
         let wall = self.wall_offset.map_or(RootHeartbeat::NO_TIME, |offset| offset.at(now.mono));
-        let usage = state.usage();
+        let (usage, spacing) = (state.usage(), state.spacing());
+        // Its next report may now be a beat later.
+        if std::mem::replace(&mut link.told_spacing, spacing).beats() < spacing.beats() && link.is_active {
+            let silent_at = link.before_probe.as_mut().unwrap_or(&mut link.silent_at);
+            *silent_at += self.tuning.beat;
+        }
         let heartbeat = RootHeartbeat {
             clock: now.mono,
             wall,
             applied,
             granted,
+            bulk: link.bulk,
+            spacing,
             has_spare,
             usage,
             today: state.ledger_today(),

@@ -172,6 +172,7 @@ impl Reader {
             catalog: state.catalog.clone(),
             index: state.index.clone(),
             throttled: Vec::new(),
+            spacing: state.spacing().time(state.tuning.beat).as_millis(),
             depots: self.0.views(),
             only: only.or_else(|| Some(scope.as_ref()?.depots.clone())),
             scope,

@@ -26,6 +26,7 @@ pub struct Sources {
     pub(super) index: Shared<Index>,
     /// By hub id.
     pub(super) throttled: Vec<bool>,
+    pub(super) spacing: i64,
     pub(super) depots: DepotViews,
     /// The depots that were asked for, in order, unless all were.
     pub(super) only: Option<Vec<DepotId>>,
@@ -194,6 +195,14 @@ impl Sources {
         let [sources, retired] = [working, retired].map(|ids| ids.into_iter().map(|id| self.source(id)).collect());
         let throttled = self.catalog.hubs.iter().zip(&self.throttled).filter(|hub| *hub.1);
         let throttled = throttled.map(|(hub, _)| hub.name.clone()).collect();
-        Answers { version: self.version, time: self.time, throttled, sources, retired, answers: Vec::new() }
+        Answers {
+            version: self.version,
+            time: self.time,
+            throttled,
+            spacing: self.spacing,
+            sources,
+            retired,
+            answers: Vec::new(),
+        }
     }
 }

@@ -9,24 +9,30 @@
 //!
 //! The budget is replicated, and outlasts any leader. `minute` keeps the books, and `grants` serves the hubs.
 
+mod bulk;
 mod grants;
 mod minute;
+mod rations;
+mod spacing;
 mod standstills;
 #[cfg(test)]
 mod tests;
 mod unlisted;
+mod visitors;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, HubId, Time};
 
+use self::bulk::Bulk;
 pub use self::grants::Grant;
 use self::minute::Evidence::{Assumed, Counted, Inherited};
 use self::minute::{Minute, WINDOW};
 use self::standstills::Standstills;
-use tiertrack_protocol::credit::Credit;
-use tiertrack_protocol::message::Usage;
+use self::visitors::Visitors;
+use tiertrack_protocol::credit::{Credit, Spacing};
+use tiertrack_protocol::message::{HubToRoot, Usage};
 use tiertrack_protocol::packets::{DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, IN_USE_PERCENT, SPARE_PERCENT};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{ANSWER, LEAST_FRESHNESS, MINUTE, ROOT_TO_HUB_HEARTBEAT, TICK, WIRED_LOSS};
@@ -100,10 +106,13 @@ struct Account {
     /// What its dial bucket is known to lack, for handshakes that are in the minute; and what has been repaid on this link.
     dial_debt: u64,
     repaid: u64,
+    /// The part of this link's credit that was for bulk work.
+    bulk: u64,
     /// Its place in the queue for the surplus.
     waiting_since: Option<Mono>,
-    /// When it last sent anything on credit, and when it last had to wait.
+    /// When it last sent anything on credit, when it last had its say for a beat, and when it last had to wait.
     spent_at: Mono,
+    reported_at: Mono,
     refused_at: Option<Mono>,
 }
 
@@ -122,6 +131,9 @@ pub(super) struct Budget {
     beyond_surplus: u64,
     /// When the first excursion that is waiting for credit was confirmed.
     unlisted: BTreeMap<DepotId, Time>,
+    visitors: Visitors,
+    spacing: Spacing,
+    bulk: Bulk,
 }
 
 impl Budget {
@@ -155,20 +167,25 @@ impl Budget {
         self.minute.enter(now, Assumed, over(time, limit.dial_bytes_per_s()));
     }
 
-    /// Enters bytes that a hub has sent on credit, and gives its account.
-    pub fn spend(&mut self, now: Mono, hub: HubId, bytes: u64) -> Option<&mut Credit> {
+    /// Enters bytes that a hub has sent on credit.
+    pub fn spend(&mut self, now: Mono, hub: HubId, bytes: u64) {
         self.minute.enter(now, Counted, bytes);
-        let account = self.accounts.get_mut(&hub)?;
+        let Some(account) = self.accounts.get_mut(&hub) else { return };
         account.spent_at = if bytes > 0 { now } else { account.spent_at };
-        let credit = account.credit.as_mut()?;
-        credit.spent += bytes;
-        Some(credit)
+        account.credit.iter_mut().for_each(|credit| credit.spent += bytes);
+    }
+
+    /// Call with each message on a hub's active link, once its `cost` has been spent.
+    pub fn note(&mut self, now: Mono, hub: HubId, message: &HubToRoot, cost: u64) {
+        let Some(Account { credit: Some(credit), reported_at, .. }) = self.accounts.get_mut(&hub) else { return };
+        credit.note(message, cost);
+        *reported_at = if message.is_routine() { now } else { *reported_at };
     }
 
     pub fn open(&mut self, now: Mono, hub: HubId) {
         self.close(now, hub, false);
         let account = self.accounts.entry(hub).or_default();
-        (account.credit, account.repaid) = (Some(Credit::default()), 0);
+        (account.credit, account.repaid, account.bulk) = (Some(Credit::default()), 0, 0);
     }
 
     pub fn is_open(&self, hub: HubId) -> bool {
@@ -177,6 +194,7 @@ impl Budget {
 
     /// The hub may go on spending until it finds that its link has ended. If that `was_closed`, one packet will tell it.
     pub fn close(&mut self, now: Mono, hub: HubId, was_closed: bool) {
+        self.bulk.withdraw(hub);
         let Some(account) = self.accounts.get_mut(&hub) else { return };
         // A link that a backup had open has been granted nothing by these roots.
         let Some(credit) = account.credit.take().filter(|credit| credit.granted > 0) else { return };
@@ -202,18 +220,29 @@ impl Budget {
 
     /// How much more may be granted now. The rest of every minute must have room for each hub to lose its root, and dial.
     pub fn room(&self, now: Mono, limit: Limit) -> u64 {
-        self.room_beside(now, limit, limit.hubs * limit.dial_bytes_per_s(), MINUTE)
+        let unspent = self.unspent();
+        self.room_beside(now, limit, MINUTE, |time| unspent + over(time, limit.hubs * limit.dial_bytes_per_s()))
     }
 
-    /// How much can be granted now, if this rate is then kept up until each stretch is so long.
-    fn room_beside(&self, now: Mono, limit: Limit, bytes_per_s: u64, until: Duration) -> u64 {
-        let minutes = self.minute.stretches(now).map(|(length, bytes)| bytes + over(until - length, bytes_per_s));
+    /// How much of that leaves room for the rations that are still to come. Hubs spend the credit that they have in hand first.
+    fn surplus(&self, now: Mono, limit: Limit) -> u64 {
+        let rations = self.rations(limit);
+        let in_hand = |it: &Account| Some(it.credit?.left_over().min(over(SHORT_WINDOW, it.ration)));
+        let in_hand: u64 = self.accounts.values().filter_map(in_hand).sum();
+        let spoken_for = self.unspent() - in_hand;
+        self.room_beside(now, limit, WINDOW, |time| spoken_for + over(time, rations).max(in_hand))
+    }
+
+    /// How much can be granted now, given what is `to_come` in the time until each stretch is so long.
+    fn room_beside(&self, now: Mono, limit: Limit, until: Duration, to_come: impl Fn(Duration) -> u64) -> u64 {
+        let to_come = |time| to_come(time) + self.visitors.expected(now, time, limit);
+        let minutes = self.minute.stretches(now).map(|(length, bytes)| bytes + to_come(until - length));
         let debts: u64 = self.accounts.values().map(|account| limit.kept_for_dials(account.dial_debt)).sum();
         // Restored roots never heard of the dials that found no root, and each hub acknowledges a sync and the catalog's history.
         // That is kept out of the minute, or hubs would hand it on, and it would add up over a run of restores.
         let uncounted =
             if self.follows_a_restore(now) { limit.hubs * limit.kept_for_dials(HANDSHAKE_BYTES) } else { 0 };
-        (limit.usable() + debts).saturating_sub(uncounted + self.unspent() + minutes.max().unwrap_or(0))
+        (limit.usable() + debts).saturating_sub(uncounted + minutes.max().unwrap_or(0))
     }
 
     fn follows_a_restore(&self, now: Mono) -> bool {
@@ -284,8 +313,11 @@ impl Budget {
 
     /// Whether this much of the limit's rate was sent in the last `window`.
     fn runs_at(&self, now: Mono, limit: Limit, window: Duration, percent: u64) -> bool {
+        self.sent_within(now, window) >= limit.part(percent, window)
+    }
+
+    fn sent_within(&self, now: Mono, window: Duration) -> u64 {
         self.minute.within(now, window, Counted) + self.minute.within(now, window, Inherited)
-            >= limit.part(percent, window)
     }
 
     fn unspent(&self) -> u64 {

@@ -15,6 +15,7 @@ use super::depots::List;
 use super::ownership::Witness;
 use crate::command::{Forwarded, LinkEvent, Mail, RootId};
 use crate::{LeaderClock, LinkId, State};
+use tiertrack_protocol::credit::Spacing;
 use tiertrack_protocol::inquiry::Question;
 use tiertrack_protocol::message::{CohortId, HubToRoot, RootToHub};
 use tiertrack_protocol::time::{Duration, Mono};
@@ -165,6 +166,9 @@ impl State {
             self.budget.charge(self.now, event.overhead.into());
             return self.hear_outsider(*proof);
         }
+        if let LinkEvent::TurnedAway(name) = event.event {
+            return self.budget.charge_visit(self.now, name, self.limit());
+        }
         let (hub, link) = (event.hub, LinkId { root, conn: event.conn });
         if hub as usize >= self.hubs.len() {
             return self.applied.mail.push((link, Mail::Close));
@@ -174,10 +178,11 @@ impl State {
         let (on_credit, overhead) = (u64::from(event.on_credit), i64::from(event.overhead));
         self.meter.charge(hub, on_credit.saturating_add_signed(overhead));
         self.budget.charge(self.now, overhead + if is_active { 0 } else { on_credit as i64 });
-        if let Some(credit) = is_active.then(|| self.budget.spend(self.now, hub, on_credit)).flatten()
-            && let LinkEvent::Heard { message, cost, .. } = &event.event
-        {
-            credit.note(message, u64::from(*cost));
+        if is_active {
+            self.budget.spend(self.now, hub, on_credit);
+            if let LinkEvent::Heard { message, cost, .. } = &event.event {
+                self.budget.note(self.now, hub, message, u64::from(*cost));
+            }
         }
         match event.event {
             LinkEvent::Heard { message: HubToRoot::Hello { run, seeking }, .. } => self.greet(hub, link, run, seeking),
@@ -206,7 +211,8 @@ impl State {
                 }
             }
             LinkEvent::Closed => self.unlink(hub, link, true),
-            LinkEvent::Heard { .. } | LinkEvent::Silent | LinkEvent::Metered | LinkEvent::Outsider(_) => {}
+            LinkEvent::Heard { .. } | LinkEvent::Silent | LinkEvent::Metered => {}
+            LinkEvent::Outsider(_) | LinkEvent::TurnedAway(_) => {}
         }
         // Serving looks at every hub's account, so those that are waiting for others' bytes to expire wait for a tick.
         if self.budget.needs_credit(hub) || !self.applied.addressed.is_empty() {
@@ -272,6 +278,7 @@ impl State {
             HubToRoot::Elapsed(read, ago) => return self.budget.hear_elapsed(read, ago),
             HubToRoot::Unheard(depots) => return self.hubs[hub as usize].witness.unheard = Some((depots, self.ticks)),
             HubToRoot::Unlisted(depots) => return self.hear_unlisted(hub, depots, cost),
+            HubToRoot::WantBulk(bytes) => return self.budget.want_bulk(hub, bytes, self.limit()),
             HubToRoot::Afresh => self.orphan(hub),
             HubToRoot::Presence(changes) => self.hear_presence(hub, changes),
             HubToRoot::Gone(depots) => self.hear_gone(hub, depots),
@@ -485,7 +492,9 @@ impl State {
 
     pub(super) fn grant_credit(&mut self) {
         let (reserved, addressed) = (self.placement.reserved(), std::mem::take(&mut self.applied.addressed));
-        for (hub, grant) in self.budget.serve(self.now, self.limit(), reserved, &addressed, self.is_behind) {
+        let has_standby = |hub: HubId| !self.hubs[hub as usize].standbys.is_empty();
+        for (hub, grant) in self.budget.serve(self.now, self.limit(), reserved, &addressed, self.is_behind, has_standby)
+        {
             self.applied.mail.extend(self.hubs[hub as usize].link.map(|link| (link, Mail::Credit(grant))));
         }
     }
@@ -497,6 +506,10 @@ impl State {
 
     pub(crate) fn usage(&self) -> tiertrack_protocol::message::Usage {
         self.budget.usage(self.now, self.limit())
+    }
+
+    pub(crate) fn spacing(&self) -> Spacing {
+        self.budget.spacing()
     }
 
     /// Whether there are bytes, and the leader has time, for work that can wait.

@@ -353,7 +353,8 @@ fn the_archive_keeps_up_with_current_depots_whose_hub_is_throttled() {
     for down in [70_000, 130_000] {
         let questions = super::budget::costly().zip(0..).map(|(it, no)| (format!("q{no}"), it)).collect();
         let mut plan = Plan { has_archive: true, questions, ..calm(1, 60) };
-        plan.tuning.limit_ppm = 9000;
+        // This beat is too long to be doubled, which would end the throttling.
+        (plan.tuning.limit_ppm, plan.tuning.beat) = (9000, tiertrack_protocol::time::Duration::from_millis(2100));
         let mut world = World::new(plan, false).unwrap();
         (0..60).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Walk }, 0));
         world.run_for(100_000).unwrap();

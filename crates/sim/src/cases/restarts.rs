@@ -162,13 +162,11 @@ fn keep_striking_a_shrunken_fleet(sensors: usize, fault: Action, every: i64) {
 }
 
 #[test]
-#[should_panic(expected = "a minute is over the limit")]
-fn known_issue_a_shrunken_fleets_hub_passes_the_limit_if_its_links_keep_breaking() {
+fn a_shrunken_fleet_keeps_to_the_limit_though_its_links_keep_breaking() {
     keep_striking_a_shrunken_fleet(2, Action::Reset { node: HOME }, 700);
 }
 
 #[test]
-#[should_panic(expected = "a minute is over the limit")]
-fn known_issue_a_shrunken_fleet_passes_the_limit_if_its_roots_keep_being_restored() {
+fn a_shrunken_fleet_keeps_to_the_limit_though_its_roots_keep_being_restored() {
     [7000, 8400, 10_000].into_iter().for_each(|every| keep_striking_a_shrunken_fleet(200, Action::RestoreRoots, every));
 }

@@ -5,21 +5,18 @@ use std::collections::BTreeSet;
 use tiertrack_query::HubId;
 
 use super::minute::Evidence::Counted;
-use super::{Account, Budget, Limit, SHORT_WINDOW, WINDOW, over};
-use tiertrack_protocol::credit::Credit;
+use super::{Account, Budget, Limit, SHORT_WINDOW, over};
+use tiertrack_protocol::credit::{Credit, Spacing};
 use tiertrack_protocol::packets::{
     ACK_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, IN_USE_PERCENT, ip_bytes,
 };
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{MINUTE, TICK};
 
-/// A hub is given credit for this many reports, so that grants can stand in for heartbeats. More would save a few requests, but
-/// credit that lies unspent is of no use to another hub, and has to be taken as spent if this one fails.
-const FLOAT_REPORTS: u64 = 6;
-/// Reports grow after a failure, so this part of the limit is rationed however small they are.
-const LEAST_RATIONED_PART: u64 = 3;
 /// The acknowledgement of a grant adds a twentieth or more to this.
 const SMALL_REPORT: u64 = 20 * ACK_BYTES;
+/// And under a fiftieth to this, so a hub with larger reports may as well have a grant for each.
+const LARGE_GRANT: u64 = 60 * ACK_BYTES;
 /// A message that needs more than this part of a minute is granted in parts, each once the last has come.
 const LARGEST_PART: u64 = 4;
 /// Each part costs two packets, so none comes out of the surplus that is under this part of a hub's share.
@@ -30,6 +27,7 @@ const SMALLEST_PART: u64 = 32;
 pub struct Grant {
     pub credit: u64,
     pub repaid: u64,
+    pub bulk: u64,
 }
 
 /// The least grant that lets a hub get on, or nothing if it needs none.
@@ -43,26 +41,33 @@ fn need(credit: &Credit) -> u64 {
     }
 }
 
+/// A hub is given credit for two reports and four beats more, so that grants can stand in for heartbeats. More would save a few requests, but
+/// credit that lies unspent is of no use to another hub, and has to be taken as spent if this one fails.
+fn float(credit: &Credit, spacing: Spacing) -> u64 {
+    let usual = credit.usual();
+    2 * usual + (4 * usual / spacing.beats() as u64).min(usual.max(LARGE_GRANT))
+}
+
 fn is_low(credit: &Credit) -> bool {
     credit.balance() < 2 * credit.usual()
 }
 
 /// A report is as often larger than the last as smaller.
-fn with_slack(report: u64) -> u64 {
+pub(super) fn with_slack(report: u64) -> u64 {
     report * 5 / 4
 }
 
 /// What is left to grant, and who has been granted something.
-struct Round {
+pub(super) struct Round {
     room: u64,
-    surplus: u64,
+    pub surplus: u64,
     served: BTreeSet<HubId>,
 }
 
 impl Round {
     /// Grants up to `most`, unless there is no room for `least`. A grant also costs its acknowledgement, and the header of one
     /// more packet if a message has to go in parts.
-    fn grant(&mut self, hub: HubId, credit: &mut Credit, least: u64, most: u64) -> Option<u64> {
+    pub fn grant(&mut self, hub: HubId, credit: &mut Credit, least: u64, most: u64) -> Option<u64> {
         let overhead = if self.served.contains(&hub) { 0 } else { ACK_BYTES + ip_bytes(1) };
         let bytes = self.room.checked_sub(overhead).map(|room| room.min(most)).filter(|&bytes| bytes >= least)?;
         (self.room, self.surplus) = (self.room - overhead - bytes, self.surplus.saturating_sub(overhead + bytes));
@@ -77,20 +82,12 @@ impl Budget {
     pub fn tick(&mut self, now: Mono, elapsed: Duration, limit: Limit, depots: impl Fn(HubId) -> usize) {
         self.make_up_time(now, limit);
         self.minute.expire(now);
+        self.visitors.expire(now);
+        self.choose_spacing(now, limit);
+        self.earn_bulk(now, elapsed, limit);
 
-        // Half of the limit is shared evenly, and half by depots.
-        let all_depots = self.accounts.keys().map(|&hub| depots(hub) as u64).sum::<u64>().max(1);
-        let share_of = |whole: u64, hub| (whole / limit.hubs + whole * depots(hub) as u64 / all_depots) / 2;
-        let routine = |(&hub, account): (&HubId, &Account)| {
-            let report = account.credit.map_or(0, |credit| with_slack(credit.usual()) + ACK_BYTES);
-            (1000 * report / limit.fresh_spacing().as_millis() as u64).min(share_of(limit.usable() / 60, hub))
-        };
-        self.routine = self.accounts.iter().map(routine).sum();
-        // Handshakes need no credit, and reports may have grown since the surplus was spent. Rations that were then paid in full would
-        // run out.
-        let rations = self.rations(limit).min(self.pace(now, limit));
-        for (&hub, account) in &mut self.accounts {
-            account.ration = share_of(rations, hub);
+        self.set_rations(now, limit, depots);
+        for account in self.accounts.values_mut() {
             let needed = account.credit.map_or(0, |credit| need(&credit) + ACK_BYTES);
             let most = needed + 2 * over(limit.fresh_spacing(), account.ration);
             account.saved = (account.saved + over(elapsed, account.ration).max(1)).min(most);
@@ -105,20 +102,6 @@ impl Budget {
         self.beyond_surplus = if is_idle { limit.part(IN_USE_PERCENT, SHORT_WINDOW) } else { 0 };
     }
 
-    /// All hubs' rations, in bytes a second.
-    fn rations(&self, limit: Limit) -> u64 {
-        self.routine.max(limit.usable() / 60 / LEAST_RATIONED_PART)
-    }
-
-    /// The greatest rate that can be kept up for the coming minute.
-    fn pace(&self, now: Mono, limit: Limit) -> u64 {
-        let until_it_expires = |(length, bytes): (Duration, u64)| {
-            1000 * limit.usable().saturating_sub(bytes) / (WINDOW - length).as_millis() as u64
-        };
-        let stretches = self.minute.stretches(now).take_while(|stretch| stretch.0 <= WINDOW - SHORT_WINDOW);
-        stretches.map(until_it_expires).min().unwrap_or(0)
-    }
-
     /// Whether a hub has more credit in hand than its routine reports need.
     pub fn has_much_credit(&self, hub: HubId, limit: Limit) -> bool {
         let credit = self.accounts.get(&hub).and_then(|account| account.credit);
@@ -127,8 +110,14 @@ impl Budget {
 
     pub fn needs_credit(&self, hub: HubId) -> bool {
         let account = self.accounts.get(&hub);
-        account
-            .is_some_and(|it| it.credit.is_some_and(|credit| need(&credit) > 0 || is_low(&credit) || it.dial_debt > 0))
+        account.is_some_and(|it| {
+            it.credit.is_some_and(|credit| {
+                need(&credit) > 0
+                    || is_low(&credit)
+                    || it.dial_debt > DIAL_BURST_BYTES / 2
+                    || (it.dial_debt > 0 && self.spacing == Spacing::OneBeat)
+            })
+        }) || self.bulk.can_serve(hub)
     }
 
     /// Grants what can be granted, out of all but the `reserved` bytes. The `addressed` hubs are being sent a packet anyway, so they
@@ -140,6 +129,7 @@ impl Budget {
         reserved: u64,
         addressed: &BTreeSet<HubId>,
         is_behind: bool,
+        has_standby: impl Fn(HubId) -> bool,
     ) -> Vec<(HubId, Grant)> {
         let mut queue = Vec::new();
         for (&hub, account) in &mut self.accounts {
@@ -151,12 +141,12 @@ impl Budget {
                 queue.push((account.turn(now), hub));
             }
         }
-        if queue.is_empty() {
+        if queue.is_empty() && !self.bulk.can_serve_any() {
             return Vec::new();
         }
         queue.sort_unstable();
         let kept_back = self.rations(limit).max(1);
-        let (room, surplus) = (self.room(now, limit), self.room_beside(now, limit, kept_back, WINDOW));
+        let (room, surplus) = (self.room(now, limit), self.surplus(now, limit));
         let [room, surplus] = [room, surplus].map(|bytes| bytes.saturating_sub(reserved));
         let mut round = Round { room, surplus, served: BTreeSet::new() };
 
@@ -165,11 +155,14 @@ impl Budget {
             let Some(account) = self.accounts.get_mut(hub) else { continue };
             // A hub that cannot afford its next root loses its depots, and their move costs as much as ten handshakes. But after a
             // restore every depot is waiting for a place, and that comes before standby links.
-            if !follows_a_restore || round.surplus > limit.kept_for_dials(account.dial_debt) {
+            // One that has both its links needs only one handshake in hand, and the room for the rest is better spent on reports.
+            let can_wait = self.spacing == Spacing::TwoBeats && has_standby(*hub);
+            if !can_wait && (!follows_a_restore || round.surplus > limit.kept_for_dials(account.dial_debt)) {
                 account.repay(*hub, account.dial_debt, limit, &mut round);
             }
             account.draw_ration(*hub, limit, &mut round);
         }
+        self.grant_bulk(now, limit, is_behind, &mut round);
         for (_, hub) in &queue {
             let Some(Account { credit: Some(credit), ration, saved, waiting_since, refused_at, .. }) =
                 self.accounts.get_mut(hub)
@@ -205,22 +198,27 @@ impl Budget {
                 // The report that has waited behind a held message will need them.
                 *saved = saved.saturating_sub(if is_held { 0 } else { bytes });
             }
-            let float = (FLOAT_REPORTS * credit.usual()).saturating_sub(credit.left_over());
+            let float = float(credit, self.spacing).saturating_sub(credit.left_over());
             let its_part = round.surplus * (*ration).max(limit.dial_bytes_per_s()) / kept_back / 2;
             // A grant for every report would add a tenth to their cost, and so keep the surplus small.
             let least = if round.surplus > 0 { (2 * credit.usual()).min(round.room / limit.hubs / 2) } else { 0 };
             if credit.shortfall() == 0 && !is_behind {
                 let is_free = round.served.contains(hub) || addressed.contains(hub);
-                round.grant(*hub, credit, if is_free { 1 } else { 2 * credit.usual() }, float.min(its_part.max(least)));
+                round.grant(
+                    *hub,
+                    credit,
+                    if is_free { 1 } else { (2 * credit.usual()).min(credit.usual().max(LARGE_GRANT)) },
+                    float.min(its_part.max(least)),
+                );
             }
         }
         for (_, hub) in &queue {
             let Some(account) = self.accounts.get_mut(hub) else { continue };
-            account.note_wait(now, limit);
+            account.note_wait(now, limit, self.spacing);
         }
         let grant = |hub| {
             let account = &self.accounts[&hub];
-            Some((hub, Grant { credit: account.credit?.granted, repaid: account.repaid }))
+            Some((hub, Grant { credit: account.credit?.granted, repaid: account.repaid, bulk: account.bulk }))
         };
         round.served.into_iter().filter_map(grant).collect()
     }
@@ -243,7 +241,7 @@ impl Account {
         }
         let Some(credit) = &mut self.credit else { return };
         self.owed -= round.grant(hub, credit, 1, self.owed).unwrap_or(0);
-        let needed = need(credit).min(limit.share() / LARGEST_PART);
+        let needed = need(credit).min((limit.share() / LARGEST_PART).max(over(limit.fresh_spacing(), self.ration)));
         if needed > 0 && needed + ACK_BYTES <= self.saved && round.grant(hub, credit, needed, needed).is_some() {
             self.saved -= needed + ACK_BYTES;
         }
@@ -260,11 +258,11 @@ impl Account {
         (held.unwrap_or(u64::MAX), self.waiting_since.unwrap_or(Mono::NEVER))
     }
 
-    /// A hub that is given credit by its next beat has not been slowed.
-    fn note_wait(&mut self, now: Mono, limit: Limit) {
+    /// A hub that is given credit by its next report has not been slowed.
+    fn note_wait(&mut self, now: Mono, limit: Limit, spacing: Spacing) {
         let Some(credit) = &self.credit else { return };
         let has_nothing = credit.granted == 0 || credit.shortfall() > 0;
-        if credit.is_blocked() && (has_nothing || now - self.spent_at >= limit.beat) {
+        if credit.is_blocked() && (has_nothing || now - self.reported_at >= spacing.time(limit.beat)) {
             self.refused_at = Some(now);
         }
         let goes_on = self.ends_a_long_wait(now, limit);

@@ -19,6 +19,11 @@ struct Fleet {
     costs: Vec<u64>,
     depots: Vec<usize>,
     due: Vec<Mono>,
+    /// Whether they keep to the spacing, and by how much their reports vary, in percent.
+    is_spaced: bool,
+    noise: u64,
+    /// What each asks for whenever its last bulk has been spent, and what it has spent.
+    bulk: Vec<(u64, u64)>,
     /// What is left of a large message at each.
     held: Vec<u64>,
     now: Mono,
@@ -33,11 +38,24 @@ impl Fleet {
         let due = (0..hubs as i64).map(|hub| Mono::from_millis(500 * hub % 2000)).collect();
         let (costs, depots, held, (now, sent, reports)) =
             (costs.to_vec(), vec![1; hubs], vec![0; hubs], Default::default());
-        Fleet { budget, limit, costs, depots, due, held, now, sent, reports }
+        Fleet {
+            budget,
+            limit,
+            costs,
+            depots,
+            due,
+            is_spaced: false,
+            noise: 0,
+            bulk: vec![(0, 0); hubs],
+            held,
+            now,
+            sent,
+            reports,
+        }
     }
 
     fn credit(&mut self, hub: HubId) -> &mut Credit {
-        self.budget.spend(self.now, hub, 0).unwrap()
+        self.budget.accounts.get_mut(&hub).unwrap().credit.as_mut().unwrap()
     }
 
     fn hold(&mut self, hub: HubId, bytes: u64) {
@@ -49,10 +67,29 @@ impl Fleet {
         if self.now.round_down(TICK) == self.now {
             self.budget.tick(self.now, TICK, self.limit, |hub| self.depots[hub as usize]);
         }
-        for _ in self.budget.serve(self.now, self.limit, 0, &BTreeSet::new(), false) {
+        for _ in self.budget.serve(self.now, self.limit, 0, &BTreeSet::new(), false, |_| false) {
             self.budget.charge(self.now, ACK_BYTES as i64);
             self.sent.push((self.now, ACK_BYTES));
         }
+    }
+
+    fn spend_bulk(&mut self, hub: HubId) {
+        let ((ask, spent), granted) = (self.bulk[hub as usize], self.budget.accounts[&hub].bulk);
+        if granted > spent {
+            self.budget.spend(self.now, hub, granted - spent);
+            self.sent.push((self.now, granted - spent));
+            self.bulk[hub as usize].1 = granted;
+        }
+        if ask > 0 {
+            self.budget.want_bulk(hub, ask, self.limit);
+        }
+    }
+
+    /// A report for two beats costs a third more.
+    fn cost_of_a_report(&self, no: usize) -> u64 {
+        let thirds = if self.is_spaced { 2 + self.budget.spacing().beats() as u64 } else { 3 };
+        let draw = xxhash_rust::xxh3::xxh3_64_with_seed(&self.now.as_millis().to_le_bytes(), no as u64);
+        self.costs[no] * thirds / 3 * (100 - self.noise + draw % (2 * self.noise + 1)) / 100
     }
 
     fn run_until(&mut self, seconds: i64) -> &mut Fleet {
@@ -60,12 +97,14 @@ impl Fleet {
             self.now = now;
             self.serve();
             for (no, hub) in (0..self.costs.len()).zip(0..) {
-                let (credit, cost) = (*self.credit(hub), self.costs[no]);
+                self.spend_bulk(hub);
+                let (credit, cost) = (*self.credit(hub), self.cost_of_a_report(no));
                 if self.held[no] == 0 && now >= self.due[no] && !credit.is_blocked() {
                     self.hold(hub, cost);
-                    self.credit(hub).note(&HubToRoot::Idle(None), cost);
+                    self.budget.note(now, hub, &HubToRoot::Idle(None), cost);
                     self.reports.push((now, hub));
-                    self.due[no] = now + self.limit.beat;
+                    self.due[no] = now
+                        + if self.is_spaced { self.budget.spacing().time(self.limit.beat) } else { self.limit.beat };
                 }
                 let part = self.held[no].min(credit.balance());
                 self.held[no] -= part;
@@ -130,6 +169,67 @@ fn rations_fit_hubs_of_very_different_sizes() {
     assert!((0..100).all(|hub| hub == 1 || fleet.longest_gap(hub) <= LIMIT.fresh_spacing() + TICK));
 }
 
+/// Of 100 hubs with 10 to 3,000 depots, every tenth has warehouses, which make its reports four times the size.
+fn national(percent: u64) -> Fleet {
+    let depots = Vec::from_iter((1..=100).map(|rank| if rank > 90 { 10 } else { 12_000 / (rank + 3) }));
+    let weights =
+        Vec::from_iter((1..).zip(&depots).map(|(rank, &it)| (20 + it as u64) * if rank % 10 == 0 { 4 } else { 1 }));
+    let costs = Vec::from_iter(weights.iter().map(|it| 4000 * percent * it / weights.iter().sum::<u64>()));
+    let limit = Limit { bytes_per_s: 200_000, hubs: 100, ..LIMIT };
+    Fleet { depots, is_spaced: true, noise: 50, ..Fleet::new(limit, &costs) }
+}
+
+/// Each `percent` of the limit is what a report at every beat would take. Then every hub sends three reports' worth at once.
+#[test]
+fn no_hub_of_an_uneven_fleet_waits_while_a_quarter_of_the_limit_is_unused() {
+    for percent in [30, 50, 65, 80, 100] {
+        let mut fleet = national(percent);
+        fleet.run_until(130);
+        (0..100).for_each(|hub| fleet.hold(hub, 3 * fleet.costs[hub as usize]));
+        let used = fleet.run_until(260).percents().skip(140).max().unwrap();
+        let throttled = (0..100).filter(|&hub| fleet.budget.was_refused(hub, at(70))).count();
+        assert!(throttled == 0, "{throttled} hubs at {percent}%, which used {used}%");
+    }
+}
+
+#[test]
+fn reports_are_spaced_before_any_hub_has_to_wait_and_only_while_that_is_needed() {
+    let mut fleet = Fleet { is_spaced: true, ..Fleet::new(LIMIT, &[550; 4]) };
+    assert_eq!(fleet.run_until(200).budget.spacing(), Spacing::OneBeat);
+    fleet.costs = vec![900; 4];
+    assert_eq!(fleet.run_until(400).budget.spacing(), Spacing::TwoBeats);
+    fleet.costs = vec![550; 4];
+    assert_eq!(fleet.run_until(500).budget.spacing(), Spacing::OneBeat);
+    assert!(!fleet.budget.was_any_refused(at(10)));
+
+    let long_beat = Limit { beat: Duration::from_secs(3), ..LIMIT };
+    assert_eq!(Fleet::new(long_beat, &[3000; 4]).run_until(100).budget.spacing(), Spacing::OneBeat);
+}
+
+/// What each hub has had in four minutes, in thousandths of the limit.
+fn bulk_beside(report: u64, asks: [u64; 4]) -> (Vec<u64>, Fleet) {
+    let mut fleet = Fleet::new(LIMIT, &[report; 4]);
+    fleet.run_until(60).bulk = asks.map(|ask| (ask, 0)).into();
+    let before = fleet.run_until(120).bulk.clone();
+    let parts = fleet.run_until(360).bulk.iter().zip(before).map(|(now, then)| now.1 - then.1);
+    (Vec::from_iter(parts.map(|bytes| 1000 * bytes / LIMIT.part(400, MINUTE))), fleet)
+}
+
+#[test]
+fn bulk_takes_what_reports_leave_and_slows_none_of_them() {
+    let (parts, fleet) = bulk_beside(150, [3000, 0, 0, 0]);
+    assert!((400..500).contains(&parts[0]), "{parts:?}");
+    assert!(fleet.percents().all(|percent| percent < 70), "{:?}", fleet.percents().max());
+    assert!(!fleet.budget.was_any_refused(at(10)));
+}
+
+#[test]
+fn bulk_has_its_least_share_under_any_load_and_a_hub_gains_nothing_by_asking_for_more() {
+    let (parts, fleet) = bulk_beside(3000, [800, 3000, 1_000_000, 0]);
+    assert!(parts[..3].iter().all(|part| (11..=19).contains(part)), "{parts:?}");
+    assert!(fleet.percents().all(|percent| percent <= 87));
+}
+
 #[test]
 fn a_hub_that_stops_in_the_middle_of_a_large_message_holds_little_and_can_be_judged_silent() {
     let mut fleet = Fleet::new(LIMIT, &[90; 4]);
@@ -139,7 +239,7 @@ fn a_hub_that_stops_in_the_middle_of_a_large_message_holds_little_and_can_be_jud
         fleet.serve();
         assert!(fleet.credit(0).can_speak() && fleet.budget.has_much_credit(0, LIMIT));
         assert!((1..4).all(|hub| !fleet.credit(hub).is_blocked()), "at {now:?}");
-        (1..4).for_each(|hub| _ = fleet.budget.spend(now, hub, 90));
+        (1..4).for_each(|hub| fleet.budget.spend(now, hub, 90));
     }
 }
 
@@ -166,7 +266,8 @@ fn a_handshake_is_repaid_only_once_the_minute_has_room_for_it() {
     let mut budget = Fleet::new(LIMIT, &[90]).budget;
     budget.charge(Mono::ZERO, LIMIT.part(88, MINUTE) as i64);
     budget.owe_handshake(0);
-    let mut repaid = |now| budget.serve(now, LIMIT, 0, &BTreeSet::new(), false).first().map_or(0, |it| it.1.repaid);
+    let mut repaid =
+        |now| budget.serve(now, LIMIT, 0, &BTreeSet::new(), false, |_| false).first().map_or(0, |it| it.1.repaid);
     assert_eq!([repaid(at(59)), repaid(at(62))], [0, HANDSHAKE_BYTES]);
 }
 

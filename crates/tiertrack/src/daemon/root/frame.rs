@@ -72,6 +72,7 @@ struct Head {
     time: i64,
     /// This and the summary are always complete.
     throttled: Vec<String>,
+    spacing: i64,
     #[serde(skip_serializing_if = "Option::is_none")]
     summary: Option<Summary>,
     sources: Vec<Source>,
@@ -115,13 +116,20 @@ impl Frame {
 impl SourceDetail {
     /// Writes a reply's first fields, and leaves it open.
     pub fn write(self, text: &mut Vec<u8>, old: Option<&Sources>, new: &Sources) {
-        let Answers { version, time, throttled, sources, retired, .. } = match old {
+        let Answers { version, time, throttled, spacing, sources, retired, .. } = match old {
             _ if !self.has_sources => new.none(),
             Some(old) => new.changed_since(old),
             None => new.all(),
         };
-        let head =
-            Head { version, time, throttled, summary: self.has_summary.then(|| new.summary()), sources, retired };
+        let head = Head {
+            version,
+            time,
+            throttled,
+            spacing,
+            summary: self.has_summary.then(|| new.summary()),
+            sources,
+            retired,
+        };
         serde_json::to_writer(&mut *text, &head).expect("sources can be serialised");
         text.pop();
     }

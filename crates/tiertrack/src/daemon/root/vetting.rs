@@ -105,7 +105,10 @@ impl Root {
                 LONGEST_CHANGE
             }
         };
-        self.keep_pace(&self.turns.paced[0]).await;
+        // Deleting a query relieves the limit. Hubs hear of a run of deletions once a second.
+        if !matches!(change, Change::DeleteQuery { .. }) {
+            self.keep_pace(&self.turns.paced[0]).await;
+        }
         let _turn = self.turns.change.lock().await;
         for _ in 0..ATTEMPTS {
             self.be_sure().await?;
