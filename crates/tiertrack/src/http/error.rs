@@ -11,8 +11,8 @@ use serde_json::json;
 
 /// Longer plain-text refusals are replaced by the name of their status.
 const MAX_MESSAGE: usize = 4096;
-const NO_SUCH_PATH: &str = "this node has no such path; a depot takes readings at /api/v1/readings, or as line protocol at \
-    /write with no database to create, and a root gives the answers";
+const NO_SUCH_PATH: &str = "this node has no such path; readings go to /api/v1/readings or /write at their depot's \
+    address, with no database to create, and everything else is at a root's";
 
 /// A refusal, for a handler to return.
 #[derive(Clone, Debug)]

@@ -102,8 +102,8 @@ fn a_windows_length_is_counted_from_the_roots_time() {
         let to = &serde_json::from_str::<Value>(&asked).unwrap()["to"];
         Json(json!({"id": "w", "labels": {}, "from": 0, "to": to, "note": "x", "by": "", "at": 0, "warnings": []}))
     };
-    let status = get(Json(json!({"time": 1_000_000_000_000_i64})));
-    let url = serve(Router::new().route("/api/v1/status", status).route("/api/v1/maintenance", post(add)));
+    let whoami = get(Json(json!({"time": 1_000_000_000_000_i64})));
+    let url = serve(Router::new().route("/api/v1/whoami", whoami).route("/api/v1/maintenance", post(add)));
     let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_tiertrack"));
     command.args(["maintenance", "add", "depot=d1", "--for", "1h", "--note", "x", "--json"]);
     let printed = succeeded(command.env("TIERTRACK_URL", url).env("TIERTRACK_TOKEN", "none").output().unwrap());
