@@ -30,8 +30,9 @@ pub struct RuleEnd {
     /// When it had last logged a reading, and on which disk. Another disk knows nothing of that.
     logged_by: Option<(Time, usize)>,
     pub cursors_reported: usize,
-    /// When it was first covered past that moment with the rule still in force.
-    overran_at: Option<Instant>,
+    /// When it was first covered past that moment with the rule still in force, and the disk that reported that. A disk that takes
+    /// over has yet to hear, and nobody can date what it has logged meanwhile: see `docs/known-issues/limits.md`.
+    overran_at: Option<(Instant, usize)>,
 }
 
 /// The number of a depot's disk, unless another machine may speak for it.
@@ -61,9 +62,10 @@ impl RuleEnd {
         let Some(last) = truth.facts.iter().map(|fact| fact.logged).rfind(|it| it.logged_at <= to) else {
             return Ok(());
         };
-        let is_trailing = self.overran_at.is_none_or(|at| last.at <= at + TOLERANCE);
+        self.overran_at.take_if(|(_, disk)| *disk != truth.speaker);
+        let is_trailing = self.overran_at.is_none_or(|(at, _)| last.at <= at + TOLERANCE);
         ensure!(is_trailing, "a rule outlasts its end: {last:?} is under it, and it ended at {}", self.at);
-        self.overran_at = self.overran_at.or((last.at > self.at + TOLERANCE).then_some(now));
+        self.overran_at = self.overran_at.or((last.at > self.at + TOLERANCE).then_some((now, truth.speaker)));
         Ok(())
     }
 
