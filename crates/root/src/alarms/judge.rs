@@ -36,8 +36,8 @@ pub struct Judge {
     time: Option<Time>,
     /// How long each has been seen, and whether it was in the last round.
     waits: BTreeMap<Trouble, (Millis, bool)>,
-    /// The coverage when each was first seen to be absent, or the time then if that is later.
-    absent_since: BTreeMap<Trouble, Time>,
+    /// The coverage when each was first seen to be absent, or the time then if that is later. And how long ago that was.
+    absent_since: BTreeMap<Trouble, (Time, Millis)>,
 }
 
 impl Judge {
@@ -53,10 +53,13 @@ impl Judge {
                 (Some(Sign::Present { .. } | Sign::Several { .. } | Sign::Eased | Sign::Unknown), _) => {}
                 (Some(&Sign::Absent(covered_to)), _) => {
                     // A clock that has stepped back must not keep it standing.
-                    let since = time.max(covered_to).min(*before.absent_since.get(trouble).unwrap_or(&Time::MAX));
-                    self.absent_since.insert(trouble.clone(), since);
+                    let last = before.absent_since.get(trouble);
+                    let since = time.max(covered_to).min(last.map_or(Time::MAX, |it| it.0));
+                    // Nor must a depot's clock that has stepped ahead clear it.
+                    let waited = last.map_or(0, |it| it.1 + passed);
+                    self.absent_since.insert(trouble.clone(), (since, waited));
                     let is_heard = !episode.is_late || (time - episode.raised_at).abs() >= LATE_STANDS_FOR;
-                    verdicts.clear.extend((is_heard && covered_to - since >= PROOF).then(|| trouble.clone()));
+                    verdicts.clear.extend((is_heard && waited.min(covered_to - since) >= PROOF).then(|| trouble.clone()));
                 }
                 (None, Trouble::Breached(row) | Trouble::PossiblyBreached(row) | Trouble::TooLate(row))
                     if waiting.contains(&row.query) => {}
@@ -70,7 +73,7 @@ impl Judge {
                 (Some(sign @ Sign::Absent(_)), _, Subject::Row(_)) if before.waits.contains_key(trouble) => {
                     *sign = Sign::Eased;
                 }
-                (Some(Sign::Eased), Some(&since), _) => {
+                (Some(Sign::Eased), Some(&(since, _)), _) => {
                     let waited = (time - since).max(0);
                     before.waits.entry(trouble.clone()).or_insert((waited, false));
                 }
@@ -181,6 +184,13 @@ mod tests {
         let well = Some(Sign::Absent(5000));
         let rounds = [(0, present(5000)), (4, present(5000)), (5, well), (6, present(5000)), (10, present(5000))];
         assert_eq!(standing(rounds), [false; 5]);
+    }
+
+    #[test]
+    fn a_leap_of_a_depots_clock_is_no_proof() {
+        let well = |second: Time, ahead: Millis| (second, Some(Sign::Absent(second * 1000 + ahead)));
+        let rounds = [(0, present(0)), well(1, 0), well(2, 300_000), well(5, 300_000), well(6, 300_000)];
+        assert_eq!(standing(rounds), [true, true, true, true, false]);
     }
 
     /// The alarms that a row with two limits has raised after each round. Those are 10 s apart, and it is past this limit in each.
