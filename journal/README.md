@@ -173,6 +173,8 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A busy root must not make work for itself](overload.md)
 - [What will stop the root next](next-limit.md): a design that is not built
 - [Why faults made hubs and roots grow](hub-and-root-memory.md)
+- [A session takes an amendment](amendments.md)
+- [A hub always answers](a-hub-always-answers.md)
 - [A rig for the national fleet](national-rig.md)
 - [A workload for a national fleet](national-workload.md)
 - [A hub of thousands of depots](a-large-hub.md)

@@ -1,6 +1,6 @@
 # A large hub staggers its welcomes, and keeps its sums
 
-**Status.** It stands.
+**Status.** The sums stand. [Amendments](amendments.md) and [one queue of work](a-hub-always-answers.md) have replaced the stagger.
 
 **Problem.** [The national fleet](runs/national.md) did not finish starting on 32 cores, and at half its size two edits made 3,664 depots stale.
 
@@ -35,7 +35,7 @@ Any change of the fleet gives every depot a new config, since a layout names the
 Decoding whole configs was three tenths, and encoding welcomes a fifth.
 
 - **To take up a few revisions in each beat** was our first plan. But a depot that passes the end of a new query's first window without it has its whole cohort recalled, and that can be 10 s away.
-- **So all are taken up at once, and only the welcomes wait** ([`stagger.rs`](../crates/hub/src/depots/stagger.rs)). To the protocol that is a slow link. A quiet depot that speaks meanwhile goes first, since it may have an excursion.
+- **So all are taken up at once, and only the welcomes wait** (`stagger.rs`). To the protocol that is a slow link. A quiet depot that speaks meanwhile goes first, since it may have an excursion.
 - The rig had also put all of a root's chunks ahead of a hub's other events, which no real link does.
 
 **This was not enough at the full size,** where a new query still made 2,767 depots stale at once. The half-size run was not repeated, so the gain is not known.

@@ -1,6 +1,6 @@
 # A change of queries that pauses nothing
 
-**Status.** It stands.
+**Status.** It stands, but most changes now reach a depot as [amendments](amendments.md), with no welcome.
 
 **Problem.** Any change by an operator fenced every cohort, recompiled every layout, and sent each one whole. At twenty
 times Coldway, on cellular links, adding one query made all 30,000 depots stale for 100 s. The layouts were also most of the

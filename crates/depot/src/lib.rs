@@ -3,6 +3,7 @@
 //! It promises nothing that is not on disk. It keeps no record of what it has sent, either: each welcome names a cursor,
 //! and the depot recomputes its state there from the log. That is why replay cannot overlap what was already counted.
 
+mod amend;
 mod archive;
 mod authorship;
 mod drill_down;

@@ -59,6 +59,7 @@ impl<L: Log> Depot<L> {
                 self.welcomed(now, conn, *welcome)?;
                 doubted_since.into_iter().for_each(|since| self.parents.go_on_doubting(conn, since));
             }
+            HubToDepot::Amend(amend) => self.amend(now, conn, *amend)?,
             HubToDepot::Heartbeat(heartbeat) => self.on_heartbeat(now, conn, heartbeat),
             HubToDepot::Lend { number, slices } => {
                 if let Some(session) = self.session.as_mut().filter(|session| session.conn == conn) {

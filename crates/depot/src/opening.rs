@@ -185,7 +185,7 @@ impl<L: Log> Depot<L> {
     }
 
     /// It is [`gone`] if that, or the report that follows, needs a gap.
-    fn evaluator_at(&self, cursor: Cursor, numbering: &Arc<Numbering>) -> io::Result<Evaluator> {
+    pub(super) fn evaluator_at(&self, cursor: Cursor, numbering: &Arc<Numbering>) -> io::Result<Evaluator> {
         let gaps = self.log.gaps();
         if let Some((_, gap)) = self.dead_end.filter(|(time, gap)| *time == cursor.time && gaps.contains(gap)) {
             return Err(gone(gap.to));

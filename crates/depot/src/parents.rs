@@ -238,6 +238,7 @@ impl Parents {
             | DepotToHub::ForArchive(_)
             | DepotToHub::Unlisted(_)
             | DepotToHub::OffersTotals(_)
+            | DepotToHub::Amended
             | DepotToHub::Echo(_) => false,
         };
         self.owes_answer &= !matches!(message, DepotToHub::Opening { .. } | DepotToHub::Lost { .. });

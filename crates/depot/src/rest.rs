@@ -86,7 +86,8 @@ impl<L: Log> Depot<L> {
         cursor.reads_the_past()
             || cursor.ending.is_some()
             || self.has_a_recheck_to_report()
-            || cursor.fleet < self.numbering.layout.fleet
+            // Nobody waits for word of a change that has left its sensors as they were.
+            || cursor.fleet < self.numbering.layout.fleet.min(self.numbering.layout.head_version())
             || self.clock.is_undecided()
             || self.answering.awaits_the_root()
     }

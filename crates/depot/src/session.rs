@@ -3,6 +3,8 @@
 //! A backlog is folded, not replayed: twenty minutes of readings cost one report of open values and one entry per ended
 //! window. A much longer one goes up in steps, each waiting for the hub, so that nobody's memory grows with the outage.
 
+mod amending;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;

@@ -1,14 +1,17 @@
 //! A welcome names a cursor and a config. The depot takes up the config, and then [opens](super::opening) a session at the cursor.
 
 use std::io;
+use std::sync::Arc;
 
 use tiertrack_protocol::message::{HubHeartbeat, Need, Welcome};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{CLOCKS_AGREE, LONGEST_LEAP, ROOT_TIME_WAIT};
+use tiertrack_protocol::warrant::Warrant;
 use tiertrack_protocol::{Conn, Now};
 use tiertrack_query::{Evaluator, Floor, Layout, Log, MemoryLog};
 
 use super::Depot;
+use super::numbering::Numbering;
 use super::opening::HeldWelcome;
 use super::standing::Standing;
 
@@ -29,9 +32,8 @@ impl<L: Log> Depot<L> {
         if self.parents.clock(conn).is_none() {
             return Ok(());
         }
-        let own = self.config().cloned();
         let sent = self.parents.config(conn, &welcome);
-        let Some(config) = sent.or(own.clone().filter(|own| own.digest == welcome.digest)) else {
+        let Some(config) = sent.or(self.config().cloned().filter(|own| own.digest == welcome.digest)) else {
             self.parents.ping(now.mono, conn, Need::Called(self.digest()), &mut self.out);
             return Ok(());
         };
@@ -47,11 +49,7 @@ impl<L: Log> Depot<L> {
             return Ok(());
         }
         let config = self.with_known_branches(config);
-        self.note_edition(welcome.warrant.as_deref());
-        if let Some(warrant) = &welcome.warrant {
-            self.signer.unsigned_to = warrant.terms.unsigned_to.as_ref().map(|it| it.at(&self.notary.name()));
-        }
-        self.note_write_off(now.mono, welcome.warrant.as_ref().and_then(|it| it.terms.written_off_to));
+        self.take_terms(now.mono, welcome.warrant.as_deref());
         self.supplier.welcomed(conn);
         self.archiver.welcomed(&welcome);
         let cursor = welcome.cursor;
@@ -63,11 +61,7 @@ impl<L: Log> Depot<L> {
         }
         // Restored roots cover less than they had confirmed.
         self.confirmed = self.confirmed.min(cursor.time);
-        // Restored roots may have given its fleet's version to another.
-        let is_news = |own: &Layout| {
-            own.fleet != config.layout.fleet || own.last_to_be_heard() < config.layout.last_to_be_heard()
-        };
-        if own.is_some_and(|own| is_news(&own.layout) || own.layout.branch() != config.layout.branch()) {
+        if self.is_news_to_the_log(&config.layout) {
             // The change is dated by this clock.
             self.set_clock(now, conn, welcome.heartbeat);
             self.seal_old_fleet(now, Some((cursor, &config.layout)));
@@ -75,10 +69,7 @@ impl<L: Log> Depot<L> {
             self.set_clock(now, conn, welcome.heartbeat);
             self.seal_to_present(now);
         }
-        let numbering = self.renumber(now, &config.layout)?;
-        let numbering = self.with_periods(numbering.into());
-        // One that cannot be evaluated must not get into the note.
-        Evaluator::at(&MemoryLog::new(), numbering.layout.clone(), Floor::NONE, -1)?;
+        let numbering = self.numbering_for(now, &config.layout)?;
         self.set_clock(now, conn, welcome.heartbeat);
         self.clock.reach(now, cursor.time);
         self.hurry_clock_for_open_cut(now, conn, welcome.heartbeat);
@@ -87,6 +78,30 @@ impl<L: Log> Depot<L> {
         self.sign_any_lead(now, conn, &welcome);
         self.held_welcome = Some(HeldWelcome { conn, welcome, rebases: 0 });
         Ok(())
+    }
+
+    /// Takes what a warrant says beside its config. Call before that is saved.
+    pub(super) fn take_terms(&mut self, mono: Mono, warrant: Option<&Warrant>) {
+        self.note_edition(warrant);
+        if let Some(warrant) = warrant {
+            self.signer.unsigned_to = warrant.terms.unsigned_to.as_ref().map(|it| it.at(&self.notary.name()));
+        }
+        self.note_write_off(mono, warrant.and_then(|it| it.terms.written_off_to));
+    }
+
+    /// Whether the log will have to hear of a new layout. Restored roots may have given its fleet's version to another.
+    pub(super) fn is_news_to_the_log(&self, new: &Layout) -> bool {
+        self.config().map(|own| &own.layout).is_some_and(|own| {
+            own.fleet != new.fleet || own.last_to_be_heard() < new.last_to_be_heard() || own.branch() != new.branch()
+        })
+    }
+
+    /// It fails for a layout that cannot be evaluated, which must not get into the note.
+    pub(super) fn numbering_for(&mut self, now: Now, layout: &Arc<Layout>) -> io::Result<Arc<Numbering>> {
+        let numbering = self.renumber(now, layout)?;
+        let numbering = self.with_periods(numbering.into());
+        Evaluator::at(&MemoryLog::new(), numbering.layout.clone(), Floor::NONE, -1)?;
+        Ok(numbering)
     }
 
     /// An open cut must not be ended in the past. A clock that is behind the root's would follow that in seconds anyway.

@@ -9,6 +9,7 @@
 
 mod allowance;
 mod archive;
+mod chores;
 mod cohort;
 mod copy;
 mod depots;
@@ -36,6 +37,7 @@ use tiertrack_query::{DepotId, Time};
 use self::allowance::Allowances;
 use self::archive::{ArchiveId, Archiving};
 pub use self::archive::{ArchiveReply, ArchiveRequest, Recorded};
+pub use self::chores::SessionCounts;
 use self::cohort::adoption::Arrivals;
 use self::cohort::backlog::Arriving;
 use self::cohort::member::Member;
@@ -64,7 +66,7 @@ use self::uplink::schedule::Schedule;
 use self::watch::Watch;
 pub use self::workers::WORKER_THREAD;
 use tiertrack_protocol::io::Outbox;
-use tiertrack_protocol::message::{Home, HubToRoot, Membership, Revision, RootHeartbeat, RootToHub, Sync};
+use tiertrack_protocol::message::{Home, HubToRoot, Membership, RootHeartbeat, RootToHub, Sync};
 use tiertrack_protocol::time::{ClockOffset, Duration, Mono, Wall};
 use tiertrack_protocol::timing::{CLOCK_GRAIN, CLOCK_TOLERANCE, HUB_CLOCK_EVERY, LEADERLESS, UNKNOWN_DEBT_WAIT};
 use tiertrack_protocol::{Conn, Effects, Event, Horizon, Now, Route, Traffic, Tuning};
@@ -119,13 +121,11 @@ pub struct Hub {
     rooted_at: Mono,
     /// How much longer than the quickest the root's last message took to come.
     root_delay: Duration,
-    late_places: depots::withdrawals::LatePlaces,
+    chores: chores::Chores,
     /// How many leaders there had been, at the last heartbeat.
     leaders: Option<u64>,
     /// `None` while a sync is awaited.
     stream: Option<ReportStream>,
-    /// Heard, and not yet taken up.
-    revisions: Vec<Revision>,
     /// Empty unless the hub is retired.
     signposts: Vec<(Home, Vec<String>)>,
 
@@ -185,10 +185,9 @@ impl Hub {
             synced_on: None,
             rooted_at: clock,
             root_delay: Duration::ZERO,
-            late_places: Default::default(),
+            chores: Default::default(),
             leaders: None,
             stream: None,
-            revisions: Vec::new(),
             signposts: Vec::new(),
             links: Links::default(),
             members: Members::default(),
@@ -309,10 +308,14 @@ impl Hub {
         self.wall
     }
 
-    pub fn step(&mut self, now: Now, event: Event) -> Effects {
+    fn begin_step(&mut self, now: Now) {
         (self.clock, self.wall) = (now.mono + self.offset, now.wall);
         self.rooted_at = self.uplink.rooted_at(self.clock).unwrap_or(self.rooted_at);
-        self.late_places.note_time(self.clock);
+        self.chores.inbox.note_time(self.clock);
+    }
+
+    pub fn step(&mut self, now: Now, event: Event) -> Effects {
+        self.begin_step(now);
         // The links that a hub dials have odd numbers.
         match event {
             _ if self.watch.hear(self.clock, &event, &mut self.out) => {}
@@ -321,20 +324,16 @@ impl Hub {
             Event::Connected(conn) => self.uplink.connected(self.clock, conn, &mut self.out),
             Event::Closed(conn) if conn % 2 == 1 => self.uplink.closed(self.clock, conn),
             Event::Received(conn, bytes) if conn % 2 == 1 => {
-                for message in self.uplink.receive(self.clock, conn, bytes, &mut self.out) {
-                    if self.uplink.active() == Some(conn)
-                        || matches!(message, RootToHub::Signposts(_) | RootToHub::WantProof(_))
-                    {
-                        self.put_off_places(conn, message).into_iter().for_each(|it| self.hear_root(conn, it));
-                    }
-                }
+                let decoded = self.uplink.decode(self.clock, conn, bytes, self.light_bytes_from_root());
+                self.hear_uplink(conn, decoded);
             }
             Event::Accepted(conn, peer) => self.accept(conn, peer),
             Event::Closed(conn) => self.forget_link(conn),
             Event::Received(conn, bytes) => self.receive(conn, bytes),
         }
         self.watch.shun(&self.revoked, &mut self.out);
-        let copy_at = self.tend_copy().min(self.tend_fetches()).min(self.place_if_caught_up());
+        let copy_at = self.tend_copy().min(self.tend_fetches());
+        self.do_chores();
         let dial_at = self.uplink.tend(self.clock, &mut self.out);
         if self.synced_on.take_if(|conn| Some(*conn) != self.uplink.active()).is_some() {
             self.stream = None;
@@ -361,9 +360,10 @@ impl Hub {
         self.ask_for_bulk();
         let (close_at, report_at) = (self.close_inquiries(), self.report_if_due());
         self.tell_of_unlisted();
-        self.revise_if_due();
+        self.do_chores();
         self.fetch_configs();
         let reviewed = self.review_changed_links();
+        let chores_at = self.do_chores();
         self.send_enrolment();
         self.send_archive_news();
         self.send_values();
@@ -377,13 +377,15 @@ impl Hub {
         }
         let deadlines =
             [announce_at, adopt_at, close_at, report_at, watch_at, self.heartbeat(reviewed), self.store_if_due()];
-        let wake_at = deadlines.into_iter().fold(dial_at.min(copy_at).min(relay_at).min(warrants_at), Mono::min);
-        self.late_places.due_at = Some(wake_at.max(self.clock));
+        let wake_at =
+            deadlines.into_iter().fold(dial_at.min(copy_at).min(relay_at).min(warrants_at).min(chores_at), Mono::min);
+        self.chores.inbox.note_wake(wake_at.max(self.clock));
         self.out.finish(wake_at.max(self.clock + Duration::from_millis(1)) - self.offset)
     }
 
     /// Panics if its parts disagree. The simulator calls this after every step.
     pub fn assert_invariants(&self) {
+        self.chores.assert_invariants();
         self.members.uncounted_values().for_each(Member::assert_invariants);
         let awaits_sync =
             self.members.uncounted_values().any(|member| member.is_adoption_sent() || member.is_parking());
@@ -398,6 +400,16 @@ impl Hub {
     pub fn has_no_root(&self) -> bool {
         self.uplink.heartbeat().map_or(self.clock - self.rooted_at >= LEADERLESS, |heartbeat| !heartbeat.has_leader)
             || self.uplink.is_ignored(self.clock)
+    }
+
+    fn hear_uplink(&mut self, conn: Conn, decoded: uplink::FromRoot) {
+        for message in self.uplink.receive(self.clock, conn, decoded, &mut self.out) {
+            if self.uplink.active() == Some(conn) {
+                self.queue_from_root(conn, message);
+            } else if matches!(message, RootToHub::Signposts(_) | RootToHub::WantProof(_)) {
+                self.hear_root(conn, message);
+            }
+        }
     }
 
     fn hear_root(&mut self, conn: Conn, message: RootToHub) {
@@ -416,14 +428,15 @@ impl Hub {
             RootToHub::Archive(id) => self.hear_archive_id(Some(id)),
             RootToHub::Heartbeat(heartbeat) => self.hear_heartbeat(heartbeat),
             RootToHub::Sync(sync) => self.sync(conn, *sync),
-            RootToHub::Places(places) => places.into_iter().for_each(|(name, place)| self.place(&name, place)),
             RootToHub::Revise(revision) => self.hear_revision(revision),
             RootToHub::History(kept, blocks) => self.hear_history(kept, blocks),
             RootToHub::WantHistory(from) => self.hear_history_wanted(Some(from)),
             RootToHub::HistoryTaken => self.hear_history_wanted(None),
             RootToHub::Call(names) => self.call(&names),
             RootToHub::CheckLinks(depots, home) => self.check_links(&depots, &home),
-            RootToHub::Withdrawn(_) => {}
+            RootToHub::Places(_) | RootToHub::Withdrawn(_) | RootToHub::AmendStandbys(_) => {
+                unreachable!("the inbox takes these apart")
+            }
             RootToHub::Excused(excused) => self.hear_excused(excused),
             RootToHub::Stranded(depots) => self.strand(&depots),
             RootToHub::Readdressed(depots, home) => self.readdress(&depots, &home),
@@ -500,7 +513,6 @@ impl Hub {
     /// Rolls back to what the root holds.
     fn sync(&mut self, conn: Conn, mut sync: Sync) {
         self.signposts.clear();
-        self.take_up_revisions();
         let is_first = self.synced_on.replace(conn) != Some(conn);
         if is_first {
             self.compare_history(sync.history);

@@ -9,6 +9,7 @@
 //! Every timeout is in [`timing`], and the kinds of time are in [`time`]. `docs/glossary.md` defines the terms, and the
 //! files in `crates/sim/scripts` each tell one failure from start to finish.
 
+pub mod amendment;
 pub mod answers;
 pub mod archival;
 pub mod authorship;

@@ -11,6 +11,7 @@ use tiertrack_query::{
 use tiertrack_records::fetch::{Answer, Ask, TotalsId, TotalsPart};
 pub use tiertrack_series::{Arrival, Moves};
 
+use crate::amendment::{Amend, ConfigAmendment};
 use crate::archival::{Archived, Legend, Supplied};
 use crate::credit::Spacing;
 use crate::cursor::LostRange;
@@ -122,6 +123,8 @@ pub enum DepotToHub {
     /// It has totals with the past of the query that was born in this version, and reports none of that until they are taken. Repeated
     /// at each beat.
     OffersTotals(tiertrack_query::Version),
+    /// Answers [`HubToDepot::Amend`]: all that follows is under that config. A new fleet's legend comes just before it.
+    Amended,
 }
 
 /// Asks for part of what is held under the depot's own name.
@@ -243,6 +246,8 @@ pub enum HubToDepot {
     Excused(crate::fetch::Excuse),
     /// Answers [`DepotToHub::OffersTotals`], once it has those or will not take them.
     TotalsTaken(tiertrack_query::Version),
+    /// Go on with the session under a new config. A depot that cannot answers with a ping.
+    Amend(Box<Amend>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -627,6 +632,8 @@ pub enum RootToHub {
     WantHead,
     /// Follows that, if the roots lack that history. Answered with its [`crate::history::History::proof`] after so many blocks.
     WantProof(usize),
+    /// For the configs that the hub holds in case these depots have to come.
+    AmendStandbys(Vec<(String, ConfigAmendment)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -699,6 +706,23 @@ pub struct MemberRevision {
     pub tokens: Option<Vec<Token>>,
     /// For its new config.
     pub warrant: Option<Arc<Warrant>>,
+}
+
+impl MemberRevision {
+    /// `None` if it replaces the whole config.
+    pub fn amendment(&self, deleted: &[QueryId], revoked: &Arc<[u64]>) -> Option<ConfigAmendment> {
+        let layout = match &self.layout {
+            LayoutChange::None => None,
+            LayoutChange::Amended(amendment) => Some((deleted.to_vec(), amendment.clone())),
+            LayoutChange::Replaced(_) => return None,
+        };
+        Some(ConfigAmendment {
+            digest: self.digest,
+            layout,
+            tokens: self.tokens.clone(),
+            revoked: Some(revoked.clone()),
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -108,7 +108,7 @@ impl Layout {
     }
 
     /// The greatest version that anything but its measures mentions.
-    pub(crate) fn head_version(&self) -> Version {
+    pub fn head_version(&self) -> Version {
         let of_stays = self.departures().map(|it| it.closed.unwrap_or(it.version));
         of_stays.chain(self.monitors.iter().map(|it| it.terms.version())).fold(self.sensors_version(), Version::max)
     }

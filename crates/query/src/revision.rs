@@ -34,6 +34,13 @@ pub struct Amendment {
     tightest: Vec<Allowance>,
 }
 
+impl Amendment {
+    /// Whether it changes only measures and versions.
+    pub fn keeps_head(&self) -> bool {
+        !self.has_head
+    }
+}
+
 /// A depot's new outline, and how it came from the old.
 pub struct Revised {
     pub outline: Outline,
@@ -60,12 +67,17 @@ impl<'a> Reviser<'a> {
     pub fn revise(&mut self, depot: DepotId, old: &Outline) -> Option<Revised> {
         let (before, after) = (self.before, self.after);
         let has_history = after.mappings != before.mappings;
-        let has_head = before.schema != after.schema
+        let may_have_head = before.schema != after.schema
             || !after.depots[depot as usize].is_shared_with(&before.depots[depot as usize])
             || !after.rules.is_shared_with(&before.rules)
             || has_history;
-        let mut added = if has_head { self.added.layout(depot) } else { self.added.measures(depot) };
-        let head = if has_head { OutlineHead::of(&added) } else { old.head };
+        let mut added = if may_have_head { self.added.layout(depot) } else { self.added.measures(depot) };
+        let head = if may_have_head { OutlineHead::of(&added) } else { old.head };
+        let has_head = head != old.head;
+        if !has_head {
+            let Layout { fleet, branches, measures, predicates, .. } = added;
+            added = Layout { fleet, branches, measures, predicates, ..Layout::default() };
+        }
         let loses_any = !self.deleted.is_empty() && old.cells().any(|cell| self.deleted.contains(&cell.query));
         if added.measures.is_empty() && !loses_any && (head, added.fleet) == (old.head, old.fleet) {
             return None;

@@ -255,6 +255,8 @@ impl World {
                 let config = hub::Config { roots, watched, run: self.rng.u64(..), has_archive: self.plan.has_archive };
                 let age = |at: Instant| Duration::from_millis(now - at);
                 let process = Hub::new(config, relay.clock.now(now)).with_store(&node.name());
+                // In half of all worlds, hubs queue their work as one of thousands would.
+                let process = if self.plan.seed % 2 == 1 { process.with_slice(1) } else { process };
                 let process = process.with_notary(PretendKey::hub(&node.name()));
                 // Any hub that a plan may add can come to watch it.
                 let process = process.with_watchers((0..64).map(|other| Node::Hub(other).name()));

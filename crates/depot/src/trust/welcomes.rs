@@ -7,14 +7,14 @@ use std::sync::Arc;
 use tiertrack_protocol::message::{HubToDepot, Need, Welcome};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::warrant::{Terms, Warrant, Word};
-use tiertrack_protocol::{Conn, Now};
+use tiertrack_protocol::{Conn, DepotConfig, Now};
 use tiertrack_query::Log;
 
 use crate::Depot;
 
 /// A warrant that has just been asked for, and whose signature has been checked.
 #[derive(Clone, Copy)]
-pub(super) struct Fresh<'a> {
+pub(crate) struct Fresh<'a> {
     pub warrant: &'a Arc<Warrant>,
     /// It was asked for after the depot took its config. So it is the later of the two, whatever their editions say.
     pub is_newest: bool,
@@ -36,18 +36,41 @@ impl<L: Log> Depot<L> {
     fn is_welcome_warranted(&self, now: Now, conn: Conn, welcome: &mut Welcome, fresh: Option<Fresh>) -> bool {
         let own = self.config();
         let sent = welcome.config.as_ref().or(self.parents.last_config(conn)).filter(|it| it.digest == welcome.digest);
-        let Some(mut config) = sent.or(own.filter(|it| it.digest == welcome.digest)).cloned() else {
+        let Some(config) = sent.or(own.filter(|it| it.digest == welcome.digest)).cloned() else {
             return true; // It will only ask for the config.
         };
-        let hash = config.content_hash();
+        let Some((config, warrant)) = self.vouched_for(config, welcome.restore_id, welcome.warrant.as_deref(), fresh)
+        else {
+            return false;
+        };
+        let covered = warrant.iter().chain(fresh.map(|it| it.warrant)).map(|it| it.terms.covered_to);
+        let logged_to = self.sealed.max(self.log.last_time().unwrap_or(-1)).max(self.clock.at(now));
+        let reached = covered.fold(logged_to.max(self.trust.time.latest(now.mono)), Ord::max);
+        let believes_time = self.believes_time(now.mono, conn, &welcome.heartbeat);
+        if welcome.cursor.time > reached || !believes_time && fresh.is_none() {
+            return false;
+        }
+        welcome.heartbeat.wall_offset.take_if(|_| !believes_time);
+        (welcome.warrant, welcome.config) = (warrant, sent.and(Some(config)));
+        true
+    }
+
+    /// The config to take for one that has come with the `given` warrant, and the warrant that holds. The depot's own needs none.
+    pub(crate) fn vouched_for(
+        &self,
+        mut config: Arc<DepotConfig>,
+        restore_id: u64,
+        given: Option<&Warrant>,
+        fresh: Option<Fresh>,
+    ) -> Option<(Arc<DepotConfig>, Option<Arc<Warrant>>)> {
+        let (own, hash) = (self.config(), config.content_hash());
         let same =
             own.filter(|own| Arc::ptr_eq(own, &config) || own.digest == config.digest && own.content_hash() == hash);
-        let given = welcome.warrant.as_deref().map(|it| it.clone().with_config(Some(hash)).into());
+        let given = given.map(|it| it.clone().with_config(Some(hash)).into());
         let current = self.current_warrants(&given, fresh, same.is_some() || config.is_retired());
-        let warrant =
-            current.filter(|it| (it.terms.config, it.terms.restore_id) == (Some(hash), welcome.restore_id)).last();
-        match (warrant, same.filter(|_| self.restore_id() == welcome.restore_id)) {
-            (None, None) => return false,
+        let warrant = current.filter(|it| (it.terms.config, it.terms.restore_id) == (Some(hash), restore_id)).last();
+        match (warrant, same.filter(|_| self.restore_id() == restore_id)) {
+            (None, None) => return None,
             (None, Some(own)) => config = own.clone(),
             // A depot keeps its own branches for as long as it is sent no config.
             (Some(_), _) if own.is_some_and(|own| Arc::ptr_eq(own, &config)) => {}
@@ -56,17 +79,7 @@ impl<L: Log> Depot<L> {
                 Arc::make_mut(&mut Arc::make_mut(&mut config).layout).branches.clone_from(&warrant.terms.branches)
             }
         }
-
-        let covered = warrant.into_iter().chain(fresh.map(|it| it.warrant)).map(|it| it.terms.covered_to);
-        let logged_to = self.sealed.max(self.log.last_time().unwrap_or(-1)).max(self.clock.at(now));
-        let reached = covered.fold(logged_to.max(self.trust.time.latest(now.mono)), Ord::max);
-        let believes_time = self.believes_time(now.mono, conn, &welcome.heartbeat);
-        if welcome.cursor.time > reached || !believes_time && fresh.is_none() {
-            return false;
-        }
-        welcome.heartbeat.wall_offset.take_if(|_| !believes_time);
-        (welcome.warrant, welcome.config) = (warrant.cloned(), sent.and(Some(config)));
-        true
+        Some((config, warrant.cloned()))
     }
 
     /// Of the one that came with a message and any fresh one, those that are known to be no older than the depot's config.

@@ -18,6 +18,7 @@ use self::planning::Planner;
 use super::cohort::member::Member;
 use crate::depots::index::Members;
 use tiertrack_protocol::Tuning;
+use tiertrack_protocol::amendment::Succession;
 use tiertrack_protocol::rebalance::Motion;
 use tiertrack_protocol::time::Mono;
 
@@ -62,6 +63,15 @@ impl Loan {
         if number == self.number && *self.reserves != self.slices {
             self.reserves = self.slices.clone().into();
         }
+    }
+
+    /// The next loan of a session that goes on under another layout. The depot may use the last until it has confirmed this.
+    pub fn amended(&self, succession: &Succession, layout: &Layout, tuning: Tuning) -> Loan {
+        let (slices, ancestors) = (succession.slices(layout, &self.slices, tuning), succession.ancestors.iter());
+        let reserves =
+            ancestors.clone().zip(&slices).map(|(no, &slice)| no.map_or(0, |no| self.reserve(no)).max(slice));
+        let motions = ancestors.map(|no| no.map_or_else(Motion::default, |no| self.motions[no as usize])).collect();
+        Loan { number: self.number + 1, reserves: Vec::from_iter(reserves).into(), motions, slices }
     }
 
     pub fn renumbered(&self, ancestors: &[Option<MeasureNo>]) -> Loan {

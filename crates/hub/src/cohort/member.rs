@@ -12,9 +12,10 @@ use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, Mark, MeasureNo, Span,
 
 use super::backlog::{Backlog, rows_of};
 use crate::allowance::Loan;
+use tiertrack_protocol::amendment::Succession;
 use tiertrack_protocol::backlog::{Items, is_backlog};
 use tiertrack_protocol::clock::DRIFT;
-use tiertrack_protocol::depot_config::{ancestors, by_cell};
+use tiertrack_protocol::depot_config::by_cell;
 use tiertrack_protocol::intervals::{is_sane, merge_into};
 use tiertrack_protocol::message::{
     AGE_UNIT, BacklogId, CohortId, DepotReport, Home, MemberReport, MemberRevision, Membership, Place, ProcessId,
@@ -390,11 +391,8 @@ impl Member {
     /// Takes all of a report, or none of it.
     fn absorb(&mut self, report: DepotReport, tuning: Tuning, horizon: Horizon, clock: Mono) -> Result<(), Fault> {
         let layout = self.config.layout.clone();
-        if !report.cursor.can_follow(self.cursor) || report.cursor.version != self.cursor.version.max(layout.version) {
+        if !report.cursor.can_follow(self.cursor) {
             return Err("its cursor does not follow its last");
-        }
-        if report.cursor.fleet > self.cursor.fleet.max(layout.fleet) {
-            return Err("its fleet is newer than its layout");
         }
         if !horizon.admits(report.cursor) {
             return Err("its readings or its log are too far ahead of the root's clock");
@@ -446,13 +444,25 @@ impl Member {
 
     /// The depot is then welcomed again, but it may be away, so what it last said is carried over.
     pub fn reconfigure(&mut self, config: Arc<DepotConfig>) {
-        let ancestors = ancestors(&self.config.layout, &config.layout);
-        if let Some(renumbering) = Renumbering::of(ancestors.iter().copied(), self.config.layout.measures.len()) {
-            self.intervals.renumber(&renumbering);
-            self.earlier.iter_mut().for_each(|it| it.intervals.renumber(&renumbering));
+        let succession = Succession::new(&self.config.layout, &config.layout);
+        self.loan = self.loan.renumbered(&succession.ancestors);
+        self.carry_over(config, &succession);
+    }
+
+    /// The same for a session that goes on. Returns what has become of its measures' numbers.
+    pub fn amend(&mut self, config: Arc<DepotConfig>, tuning: Tuning) -> Option<Renumbering> {
+        let succession = Succession::new(&self.config.layout, &config.layout);
+        self.loan = self.loan.amended(&succession, &config.layout, tuning);
+        self.carry_over(config, &succession);
+        succession.renumbering
+    }
+
+    fn carry_over(&mut self, config: Arc<DepotConfig>, Succession { ancestors, renumbering, .. }: &Succession) {
+        if let Some(renumbering) = renumbering {
+            self.intervals.renumber(renumbering);
+            self.earlier.iter_mut().for_each(|it| it.intervals.renumber(renumbering));
         }
-        self.loan = self.loan.renumbered(&ancestors);
-        self.earlier.iter_mut().for_each(|it| it.loan = it.loan.renumbered(&ancestors));
+        self.earlier.iter_mut().for_each(|it| it.loan = it.loan.renumbered(ancestors));
         self.backlog.take_if(|_| config.layout != self.config.layout);
         (self.wanted, self.is_fetching, self.config) = (config.digest, false, config);
     }

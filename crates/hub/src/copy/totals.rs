@@ -140,6 +140,16 @@ impl Collecting {
     }
 }
 
+impl super::Copying {
+    /// Call when a session begins or is amended.
+    pub(crate) fn note_layout(&mut self, depot: &str, layout: &Layout) {
+        let Some(it) = self.totals.get_mut(depot) else { return };
+        let queries = layout.measures.iter().flat_map(|measure| measure.feeds.first()).map(|feed| feed.born);
+        it.newest_born = queries.chain(layout.monitors.iter().map(|monitor| monitor.terms.born)).max().unwrap_or(0);
+        it.sensors = layout.sensors.len();
+    }
+}
+
 impl Hub {
     /// Whether the copy would not do to rebuild the depot at this cursor, however many records it had. `copied_to` then waits.
     pub(super) fn needs_totals(&mut self, conn: Conn, cursor: Cursor) -> bool {
@@ -210,9 +220,7 @@ impl Hub {
         if start.is_some() || cursor.time > it.visit.1 {
             (it.visit.0, it.came_under) = (start.unwrap_or(cursor.time), Terms::of(cursor));
         }
-        let queries = layout.measures.iter().flat_map(|measure| measure.feeds.first()).map(|feed| feed.born);
-        it.newest_born = queries.chain(layout.monitors.iter().map(|monitor| monitor.terms.born)).max().unwrap_or(0);
-        it.sensors = layout.sensors.len();
+        self.copy.note_layout(depot, layout);
     }
 
     pub(crate) fn hear_own_totals(&mut self, depot: &str, answer: &Answer) {

@@ -19,8 +19,6 @@ pub(super) struct Application {
     retry_at: Option<Mono>,
     /// It has turned down its config, and waits for `retry_at` too.
     is_held: bool,
-    /// It waits for `retry_at` only so that its hub does not welcome all at once.
-    awaits_turn: bool,
     /// It came seeking a hub, in this beat.
     has_just_arrived: bool,
 }
@@ -103,7 +101,6 @@ impl Application {
     }
 
     pub fn note_welcome(&mut self) {
-        self.skip_queue();
         self.has_just_arrived |= self.is_seeking();
         (self.need, self.called_at) = (Need::Standby, None);
     }
@@ -143,23 +140,8 @@ impl Application {
         }
     }
 
-    /// It keeps an earlier turn, so that a run of changes cannot put it off for good.
-    pub fn await_turn(&mut self, at: Mono) {
-        if self.retry_at.is_none() {
-            (self.retry_at, self.awaits_turn) = (Some(at), true);
-        }
-    }
-
-    pub fn skip_queue(&mut self) {
-        if self.awaits_turn {
-            self.end_wait();
-        }
-    }
-
-    /// Returns whether the root may need to hear of that.
-    pub fn end_wait(&mut self) -> bool {
+    pub fn end_wait(&mut self) {
         self.retry_at = None;
-        !std::mem::take(&mut self.awaits_turn)
     }
 }
 

@@ -1,9 +1,11 @@
-//! Takes the events that are waiting together, so that their frames can be decoded side by side.
+//! Takes the events that are waiting together, so that their frames can be decoded side by side. Bulky messages are coded so too.
 
 use std::collections::BTreeMap;
 
+use tiertrack_protocol::message::HubToDepot;
 use tiertrack_protocol::{Conn, Effect, Effects, Event, Now};
 
+use super::channel::Channel;
 use crate::{Hub, workers};
 
 /// Fewer frames than this are decoded sooner than other threads are woken.
@@ -31,6 +33,22 @@ impl Hub {
             }
         }
         all
+    }
+
+    /// Takes at most one message for each link.
+    pub(crate) fn send_side_by_side(&mut self, messages: Vec<(Conn, HubToDepot)>, is_shared: bool) {
+        let take = |(conn, message)| Some((conn, message, std::mem::take(&mut self.links.get_mut(&conn)?.channel), 0));
+        let mut jobs = Vec::from_iter(messages.into_iter().filter_map(take));
+        let code = |(_, message, channel, size): &mut (_, HubToDepot, Channel, _)| *size = channel.queue(message);
+        match is_shared {
+            true => workers::for_each(&mut jobs, code),
+            false => jobs.iter_mut().for_each(code),
+        }
+        for (conn, _, mut channel, size) in jobs {
+            self.traffic.other += size as u64;
+            channel.flush(conn, &mut self.out);
+            self.links.modify(conn, |link| link.channel = channel);
+        }
     }
 
     fn decode_ahead(&mut self, events: &[Event]) {

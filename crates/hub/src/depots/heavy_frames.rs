@@ -1,15 +1,17 @@
-//! Keeps one depot's frames from holding up the hub's only thread.
+//! Keeps one depot's frames, or the root's, from holding up the hub's only thread.
 //!
 //! A byte can take 10 µs to decode, so a frame can take seconds, and it cannot be decoded in parts. The hub decodes only a little
 //! for each link in each beat. Any frame beyond that is handed to the driver, to be decoded on another thread, while the link's later
 //! bytes wait. A depot has one frame out at a time, however many links it opens, so a stolen key can keep one more core busy, and
 //! delays nobody else. Nothing is refused for its cost, so an honest backlog always gets through.
+//! A root is trusted, so all that it has sent is handed out at once.
 
 use std::collections::BTreeSet;
 
 use super::channel::Messages;
 use crate::Hub;
-use tiertrack_protocol::message::DepotToHub;
+use crate::uplink::FromRoot;
+use tiertrack_protocol::message::{DepotToHub, RootToHub};
 use tiertrack_protocol::wire::Decoder;
 use tiertrack_protocol::{Conn, Effects, Event, Now};
 
@@ -17,6 +19,8 @@ use tiertrack_protocol::{Conn, Effects, Event, Now};
 const LIGHT: usize = 8 << 10;
 /// The same for a link that has not been welcomed. It has little to say, and can be opened again at will.
 const LIGHT_BEFORE_WELCOME: usize = 512;
+/// Bytes in a step. Configs are coded so tightly that these can take 10 ms.
+const LIGHT_FROM_ROOT: usize = 2 << 10;
 
 #[derive(Default)]
 pub(crate) struct HeavyFrames {
@@ -27,17 +31,25 @@ pub(crate) struct HeavyFrames {
 
 pub struct HeavyFrame {
     conn: Conn,
-    depot: String,
-    decoder: Decoder<DepotToHub>,
+    lent: Lent,
 }
 
-pub struct DecodedFrame(HeavyFrame, Messages);
+/// Each with what it has decoded.
+enum Lent {
+    Depot(String, Decoder<DepotToHub>, Messages),
+    Root(Decoder<RootToHub>, FromRoot),
+}
+
+pub struct DecodedFrame(HeavyFrame);
 
 impl HeavyFrame {
     /// Give the result to [`Hub::frame_decoded`].
     pub fn decode(mut self) -> DecodedFrame {
-        let messages = self.decoder.decode(&[]);
-        DecodedFrame(self, messages)
+        match &mut self.lent {
+            Lent::Depot(_, decoder, messages) => *messages = decoder.decode(&[]),
+            Lent::Root(decoder, messages) => *messages = decoder.decode(&[]),
+        }
+        DecodedFrame(self)
     }
 }
 
@@ -49,22 +61,38 @@ impl Hub {
 
     pub fn next_heavy_frame(&mut self) -> Option<HeavyFrame> {
         let HeavyFrames { waiting, out } = self.heavy_frames.as_mut()?;
+        if let Some((conn, decoder)) = self.uplink.lend() {
+            return Some(HeavyFrame { conn, lent: Lent::Root(decoder, Ok(Vec::new())) });
+        }
         waiting.retain(|conn| self.links.get(conn).is_some_and(|link| link.channel.has_left_over()));
         let conn = *waiting.iter().find(|conn| !out.contains(self.links[conn].name()))?;
         let link = self.links.get_mut(&conn)?;
-        let frame = HeavyFrame { conn, depot: link.name().to_owned(), decoder: link.channel.lend()? };
-        out.insert(frame.depot.clone());
-        Some(frame)
+        let (depot, decoder) = (link.name().to_owned(), link.channel.lend()?);
+        out.insert(depot.clone());
+        Some(HeavyFrame { conn, lent: Lent::Depot(depot, decoder, Ok(Vec::new())) })
     }
 
-    pub fn frame_decoded(&mut self, now: Now, DecodedFrame(frame, messages): DecodedFrame) -> Effects {
-        self.clock = now.mono + self.offset;
-        self.heavy_frames.get_or_insert_default().out.remove(&frame.depot);
-        if let Some(link) = self.links.get_mut(&frame.conn) {
-            link.channel.take_back(frame.decoder);
-            self.hear_decoded(frame.conn, messages);
+    pub fn frame_decoded(&mut self, now: Now, DecodedFrame(HeavyFrame { conn, lent }): DecodedFrame) -> Effects {
+        self.begin_step(now);
+        match lent {
+            Lent::Depot(depot, decoder, messages) => {
+                self.heavy_frames.get_or_insert_default().out.remove(&depot);
+                if let Some(link) = self.links.get_mut(&conn) {
+                    link.channel.take_back(decoder);
+                    self.hear_decoded(conn, messages);
+                }
+            }
+            Lent::Root(decoder, messages) => {
+                if self.uplink.take_back(conn, decoder) {
+                    self.hear_uplink(conn, messages);
+                }
+            }
         }
-        self.step(now, Event::Received(frame.conn, &[]))
+        self.step(now, Event::Received(conn, &[]))
+    }
+
+    pub(crate) fn light_bytes_from_root(&self) -> usize {
+        self.heavy_frames.as_ref().map_or(usize::MAX, |_| LIGHT_FROM_ROOT)
     }
 
     /// `None` if there is no such link.
@@ -87,17 +115,45 @@ mod tests {
 
     use super::*;
     use crate::Config;
-    use tiertrack_protocol::message::Need;
-    use tiertrack_protocol::time::{Mono, Wall};
+    use tiertrack_protocol::message::{Need, Revision};
     use tiertrack_protocol::wire::Encoder;
     use tiertrack_protocol::{Peer, Route};
 
-    #[test]
-    fn a_heavy_frame_is_decoded_elsewhere_in_its_turn_and_holds_up_no_other_depot() {
-        let now = Now { mono: Mono::ZERO, wall: Wall::from_millis(0) };
+    fn hub(now: Now) -> Hub {
         let roots = vec![Route { name: "r1".into(), address: String::new() }];
         let mut hub = Hub::new(Config { roots, watched: Vec::new(), run: 1, has_archive: false }, now);
         hub.hand_out_heavy_frames();
+        hub
+    }
+
+    #[test]
+    fn a_roots_large_frame_is_decoded_elsewhere_with_all_that_follows_it_and_is_heard_in_order() {
+        let now = Now::from_millis(0, 0);
+        let (mut hub, mut encoder) = (hub(now), Encoder::default());
+        let mut revoke = |serials: std::ops::Range<u64>| {
+            let revoked = serials.map(|it| it.wrapping_mul(0x9e37_79b9_7f4a_7c15)).collect();
+            [RootToHub::Sync(Box::default()), RootToHub::Revise(Revision { revoked, ..Revision::default() })]
+                .map(|it| encoder.encode(&it))
+                .concat()
+        };
+        let (small, large, later, last) = (revoke(0..1), revoke(1..1000), revoke(1000..1001), revoke(1001..1002));
+        for event in [Event::Tick, Event::Connected(1), Event::Received(1, &small)] {
+            drop(hub.step(now, event));
+        }
+        assert!(hub.revoked().len() == 1 && hub.next_heavy_frame().is_none());
+
+        drop(hub.step(now, Event::Received(1, &[&large, &later, &last[..3]].concat())));
+        let frame = hub.next_heavy_frame().unwrap();
+        drop(hub.step(now, Event::Received(1, &last[3..])));
+        assert!(hub.revoked().len() == 1 && hub.next_heavy_frame().is_none());
+        drop(hub.frame_decoded(now, frame.decode()));
+        assert_eq!(hub.revoked().len(), 1002);
+    }
+
+    #[test]
+    fn a_heavy_frame_is_decoded_elsewhere_in_its_turn_and_holds_up_no_other_depot() {
+        let now = Now::from_millis(0, 0);
+        let mut hub = hub(now);
         let hello = DepotToHub::Hello { process: 0, serial: 0, rank: 0, need: Need::Standby, has_waiting: false };
         let entries = (0..50_000).map(|id| (Key { id, window: Some(0) }, Span::ZERO));
         let (mut encoder, heavy) =
@@ -116,7 +172,7 @@ mod tests {
         send(&mut hub, 4, "thief", &Encoder::default().encode(&heavy));
         assert!(hub.next_heavy_frame().is_none());
         send(&mut hub, 6, "honest", &frames.concat());
-        assert_eq!(hub.next_heavy_frame().unwrap().depot, "honest");
+        assert_eq!(hub.next_heavy_frame().unwrap().conn, 6);
 
         drop(hub.frame_decoded(now, frame.decode()));
         assert_eq!(heard(&hub), Some(3));

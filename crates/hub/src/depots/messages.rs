@@ -82,6 +82,10 @@ impl Hub {
             }
             (DepotToHub::Lost { session }, Stage::Welcomed) if session == link.session() => self.hear_lost(conn),
             (DepotToHub::Held { session }, Stage::Welcomed) if session == link.session() => self.hear_held(conn),
+            // It has crossed with an amendment, which its depot will not take.
+            (DepotToHub::Piece { .. }, Stage::Opened | Stage::Flowing) if !link.session.unanswered.is_empty() => {
+                link.invite()
+            }
             (DepotToHub::Piece { after, entries, excursions }, Stage::Opened | Stage::Flowing) => {
                 let depot = link.depot().ok_or("it is not a member")?;
                 member.ok_or("it is not a member")?.hear(clock);
@@ -97,7 +101,8 @@ impl Hub {
             }
             (DepotToHub::Lead(lead), Stage::Welcomed) => self.hear_lead(conn, lead)?,
             // It may have an excursion.
-            (DepotToHub::Report(_), Stage::Idle) if link.is_quiet() => link.application.skip_queue(),
+            (DepotToHub::Report(_), Stage::Idle) if link.is_quiet() => self.chores.queue_welcome(conn, false),
+            (DepotToHub::Amended, Stage::Opened | Stage::Flowing) => self.hear_amended(conn)?,
             (DepotToHub::Tell { id, samples, truncated }, _) => {
                 if let Some(depot) = link.depot() {
                     self.hear_response(depot, id, samples, truncated);
@@ -178,6 +183,7 @@ fn wants_heartbeat(message: &DepotToHub) -> bool {
                 | DepotToHub::Fetch(_)
                 | DepotToHub::Totals(_)
                 | DepotToHub::OffersTotals(_)
+                | DepotToHub::Amended
         ),
     }
 }

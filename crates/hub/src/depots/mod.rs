@@ -4,6 +4,7 @@
 //! `reports`, and `presence` tells the root of idle links.
 
 pub mod accounts;
+mod amendments;
 mod application;
 mod batches;
 mod channel;
@@ -16,15 +17,13 @@ pub mod leads;
 mod liveness;
 mod messages;
 pub mod presence;
-mod quiet;
+pub mod quiet;
 mod reports;
 pub mod review;
 pub mod rivals;
 mod session;
-mod stagger;
 pub mod warrants;
 mod welcomes;
-pub(crate) mod withdrawals;
 
 use std::sync::Arc;
 
@@ -220,6 +219,9 @@ impl Hub {
     }
 
     pub(super) fn post(&mut self, conn: Conn, message: &HubToDepot, can_wait: bool) {
+        if self.chores.is_uncoded(conn) {
+            self.code_bulky();
+        }
         let Some(link) = self.links.get_mut(&conn) else { return };
         let (bytes, is_loan) = (link.channel.queue(message), matches!(message, HubToDepot::Lend { .. }));
         *(if is_loan { &mut self.traffic.rebalance } else { &mut self.traffic.other }) += bytes as u64;

@@ -64,9 +64,8 @@ impl Hub {
             }
         }
         for conn in self.links.find(LinkIndex::RetryAt, Mono::LONG_AGO..=clock) {
-            if self.links.get_mut(&conn).is_some_and(|link| link.application.end_wait()) {
-                self.announcer.requests.note(clock);
-            }
+            self.links.modify(conn, |link| link.application.end_wait());
+            self.announcer.requests.note(clock);
         }
         let mut due = self.links.first(LinkIndex::RetryAt).unwrap_or(Mono::NEVER);
         let is_complete = !self.links.has_any_after(LinkIndex::CalledAt, clock - BURST_WAIT);

@@ -1,6 +1,8 @@
 //! What a hub does for quiet depots, which report minutes apart. It never waits for one, and lends it nothing, since a loan could be
 //! called in only by waking it.
 
+use std::collections::BTreeSet;
+
 use tiertrack_protocol::message::HubToDepot;
 use tiertrack_protocol::timing::LONGEST_PACE;
 use tiertrack_protocol::{Conn, Cursor};
@@ -8,6 +10,31 @@ use tiertrack_query::{DepotId, Time};
 
 use super::DepotLink;
 use crate::Hub;
+
+/// So a small hub's are all covered under an edit at once, and a hundred hubs add a twentieth of the national fleet's limit.
+const WOKEN_IN_A_BEAT: usize = 8;
+
+/// The members that have taken an amendment, and may be resting with no report under it.
+#[derive(Default)]
+pub(crate) struct Sleepers {
+    depots: BTreeSet<DepotId>,
+    /// A beat, and how many have been woken in it.
+    woken: (i64, usize),
+}
+
+impl Sleepers {
+    pub fn add(&mut self, depot: DepotId) {
+        self.depots.insert(depot);
+    }
+
+    fn next(&mut self, beat: i64, is_outdated: impl Fn(&DepotId) -> bool) -> Option<DepotId> {
+        let count = if self.woken.0 == beat { self.woken.1 } else { 0 };
+        let depot =
+            std::iter::from_fn(|| (count < WOKEN_IN_A_BEAT).then(|| self.depots.pop_first())?).find(is_outdated)?;
+        self.woken = (beat, count + 1);
+        Some(depot)
+    }
+}
 
 impl DepotLink {
     pub fn is_quiet(&self) -> bool {
@@ -20,6 +47,22 @@ impl Hub {
     pub(crate) fn wake_quiet_depots(&mut self) {
         for conn in self.conns(|link| link.is_quiet() && link.is_flowing()) {
             self.send(conn, &HubToDepot::Hurry);
+        }
+    }
+
+    /// Has a few report under a new query or fleet. Nothing rests on it, and at a large hub most report in their own time first.
+    pub(crate) fn wake_sleepers(&mut self) {
+        let (beat, members) = (self.beat(), &self.members);
+        let is_outdated = |depot: &DepotId| {
+            members.get(depot).is_some_and(|member| {
+                let (cursor, layout) = (member.latest().cursor(), &member.config().layout);
+                cursor.version < layout.version || cursor.fleet < layout.fleet
+            })
+        };
+        let has_spare = self.has_spare_budget();
+        let woken = std::iter::from_fn(|| has_spare.then(|| self.chores.sleepers.next(beat, is_outdated))?);
+        for depot in Vec::from_iter(woken) {
+            self.reporting_link(depot).into_iter().for_each(|conn| self.send(conn, &HubToDepot::Hurry));
         }
     }
 

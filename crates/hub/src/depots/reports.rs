@@ -15,6 +15,7 @@ use tiertrack_protocol::validate::Fault;
 impl Hub {
     pub(super) fn hear_report(&mut self, conn: Conn, mut report: DepotReport) -> Result<(), Fault> {
         let (clock, beat, horizon) = (self.clock, self.beat(), self.horizon());
+        self.bring_up_to_date(conn, &mut report)?;
         self.fill_in_archival(conn, &mut report.cursor);
         let pieces = self.links[&conn].depot().and_then(|depot| self.take_pieces(depot));
         let is_overdrawn = pieces.is_none() && self.links[&conn].depot().is_some_and(|it| !self.charge(it, &report));

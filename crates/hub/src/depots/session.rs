@@ -7,6 +7,8 @@ use tiertrack_protocol::message::Place;
 use tiertrack_protocol::time::Mono;
 use tiertrack_query::DepotId;
 
+use super::amendments::Unanswered;
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Stage {
     /// No hello yet.
@@ -33,6 +35,7 @@ pub(super) struct Session {
     /// That of its last report.
     beat: Option<i64>,
     lent_at: Mono,
+    pub unanswered: Unanswered,
 }
 
 impl Session {
@@ -94,6 +97,7 @@ impl Session {
     /// As a member, or else at its place.
     pub fn welcome(&mut self, clock: Mono, depot: Option<DepotId>) {
         (self.stage, self.depot, self.number, self.prompted_at) = (Stage::Welcomed, depot, self.number + 1, clock);
+        self.unanswered = Unanswered::default();
     }
 
     #[cfg(test)]

@@ -81,8 +81,6 @@ impl Hub {
     }
 
     pub(crate) fn hear_warrants(&mut self, warrants: Vec<(DepotId, Option<Arc<Warrant>>)>) {
-        // A depot may be about to turn down a config that one of those replaces.
-        self.take_up_revisions();
         let warrants = BTreeMap::from_iter(warrants.into_iter().flat_map(|it| it.1).map(|it| (it.terms.nonce, it)));
         let answered = self.wanted_warrants.by_link.iter_mut().filter_map(|(&conn, want)| {
             let warrant = warrants.get(&want.nonce)?;

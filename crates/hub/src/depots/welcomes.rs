@@ -3,6 +3,7 @@
 use super::index::LinkIndex;
 use super::{DepotLink, Stage};
 use crate::Hub;
+use crate::chores::work_to_send;
 use crate::cohort::member::Member;
 use std::sync::Arc;
 use tiertrack_protocol::Silent;
@@ -16,16 +17,18 @@ use tiertrack_query::DepotId;
 use tiertrack_query::{MeasureNo, Spans};
 
 impl Hub {
-    /// Welcomes a member that asks to resume. The root need not be asked, since it has it here already.
+    /// Has a member welcomed that asks to resume. The root need not be asked, since it has it here already.
     pub(super) fn resume_if_member(&mut self, conn: Conn) {
-        let link = &self.links[&conn];
-        if link.stage() == Stage::Idle
-            && link.application.is_due()
-            && self.uplink.active().is_some()
-            && let Some((depot, _)) = self.member_run_by(link.name(), link.hello.process).filter(|it| it.1.can_resume())
-        {
-            self.welcome(conn, Some(depot));
+        if self.resumable(conn).is_some() {
+            let link = &self.links[&conn];
+            self.chores.queue_welcome(conn, link.is_quiet() && !link.application.is_seeking());
         }
+    }
+
+    pub(crate) fn resumable(&self, conn: Conn) -> Option<DepotId> {
+        let link = self.links.get(&conn).filter(|link| link.stage() == Stage::Idle && link.application.is_due())?;
+        let (depot, member) = self.member_run_by(link.name(), link.hello.process)?;
+        (self.uplink.active().is_some() && member.can_resume()).then_some(depot)
     }
 
     /// Tells a depot to restart from a member's cursor, or else from the place that the root gave.
@@ -88,7 +91,9 @@ impl Hub {
             warrant,
             release: release.filter(|it| it.version > cursor.released),
         };
-        self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
+        self.chores.counts.welcomes += 1;
+        self.chores.charge(work_to_send(welcome.config.as_deref()));
+        self.send_bulky(conn, HubToDepot::Welcome(Box::new(welcome)));
     }
 
     pub(super) fn hear_opening(&mut self, conn: Conn, values: Spans<MeasureNo>, silent: Silent) -> Result<(), Fault> {
@@ -145,13 +150,21 @@ impl Hub {
         warrant: Option<Arc<Warrant>>,
     ) {
         if self.members.contains_key(&depot) {
-            self.take_up_revisions();
             return self.reconfigure(depot, config, warrant);
         }
+        self.announcer.note_config(name, config.digest);
+        self.keep_for_standby(name, config);
+    }
+
+    pub(crate) fn keep_for_standby(&mut self, name: &str, config: Arc<DepotConfig>) {
         for conn in self.conns_named(name, |link| link.stage() == Stage::Idle) {
             self.links.modify(conn, |link| link.config = Some(config.clone()));
         }
-        self.announcer.note_config(name, config.digest);
+    }
+
+    /// What it holds in case this depot has to come.
+    pub fn standby_config(&self, name: &str) -> Option<Arc<DepotConfig>> {
+        self.links.named(name).filter(|(_, link)| link.stage() == Stage::Idle).find_map(|(_, link)| link.config.clone())
     }
 
     /// Takes a member's new config. The depot is then welcomed again, under it.

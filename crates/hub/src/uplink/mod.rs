@@ -31,6 +31,9 @@ use tiertrack_protocol::timing::{
 use tiertrack_protocol::wire::{self, Decoder, Encoder};
 use tiertrack_protocol::{Conn, Route};
 
+/// Each with its size.
+pub(crate) type FromRoot = Result<Vec<(RootToHub, usize)>, wire::WireError>;
+
 /// Beyond this much of the limit, full dial buckets may not fit in the rest.
 const FULL_PERCENT: u64 = 90;
 
@@ -341,11 +344,25 @@ impl Uplink {
         }
     }
 
-    /// Returns the messages that are for the hub: those on the active link, which a sync may have just changed, and those for a hub that is not in the fleet.
-    pub fn receive(&mut self, clock: Mono, conn: Conn, bytes: &[u8], out: &mut Outbox) -> Vec<RootToHub> {
-        let Some(link) = self.links.iter_mut().find(|link| link.conn == conn) else { return Vec::new() };
+    /// Of the active link's frames it decodes no more than `most` bytes, and leaves the rest over.
+    pub fn decode(&mut self, clock: Mono, conn: Conn, bytes: &[u8], most: usize) -> FromRoot {
+        let Some(link) = self.links.iter_mut().find(|link| link.conn == conn) else { return Ok(Vec::new()) };
         link.heard_at = clock;
-        let decoded = link.decoder.decode(bytes);
+        link.decoder.decode_within(bytes, &mut if self.active == Some(conn) { most } else { usize::MAX })
+    }
+
+    /// As [`Decoder::lend_all`].
+    pub fn lend(&mut self) -> Option<(Conn, Decoder<RootToHub>)> {
+        self.links.iter_mut().find_map(|link| Some((link.conn, link.decoder.lend_all()?)))
+    }
+
+    /// Returns whether the link is still there.
+    pub fn take_back(&mut self, conn: Conn, lent: Decoder<RootToHub>) -> bool {
+        self.links.iter_mut().find(|link| link.conn == conn).map(|link| link.decoder.take_back(lent)).is_some()
+    }
+
+    /// Returns the messages that are for the hub: those on the active link, which a sync may have just changed, and those for a hub that is not in the fleet.
+    pub fn receive(&mut self, clock: Mono, conn: Conn, decoded: FromRoot, out: &mut Outbox) -> Vec<RootToHub> {
         let mut messages = Vec::new();
         let heard = decoded.map_err(|error| error.to_string()).and_then(|decoded| {
             decoded.into_iter().try_for_each(|(message, _)| self.hear(clock, conn, message, &mut messages, out))
@@ -703,7 +720,7 @@ fn a_hub_that_waits_for_credit_leaves_its_root_only_if_that_has_spare() {
         let link = RootLink { stage: Stage::Open, heartbeat: Some(heartbeat), ..RootLink::new(0, conn, Mono::ZERO) };
         (uplink.links, uplink.active, uplink.blocked_at) = (vec![link], Some(conn), Some(Mono::ZERO));
         // Not yet a whole message.
-        uplink.receive(later, conn, &[], &mut out);
+        uplink.decode(later, conn, &[], usize::MAX).unwrap();
         uplink.tend(later, &mut out);
         assert_eq!(uplink.active.is_none(), has_spare);
     }

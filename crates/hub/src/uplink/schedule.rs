@@ -18,8 +18,6 @@ pub(crate) struct Schedule {
     reported: i64,
     passed: i64,
     spoke: i64,
-    /// The last beat in which revisions had their turn.
-    revised: i64,
     /// A report is wanted ahead of the beat.
     is_hurried: bool,
     /// When the last routine report was made.
@@ -102,16 +100,11 @@ impl Hub {
         !self.uplink.is_blocked() && self.uplink.heartbeat().is_some_and(|heartbeat| heartbeat.has_spare)
     }
 
-    /// Call after [`Hub::report_if_due`]. Revisions have one turn in a beat, even if the hub could not report.
-    pub(crate) fn revise_if_due(&mut self) {
-        let (beat, period) = (self.beat(), self.tuning.beat);
-        let into_beat = self.clock - self.clock.round_down(period);
-        let is_gathered = self.schedule.has_had_turn(beat) || into_beat >= GATHER.min(period / 2);
-        let is_lull = is_gathered && into_beat <= 3 * period / 4;
-        if self.schedule.revised < beat && self.has_revisions_for(is_lull) {
-            self.schedule.revised = beat;
-            self.take_up_revisions();
-        }
+    /// Whether this beat's reports are in, and the next are not about to come.
+    pub(crate) fn is_lull(&self) -> bool {
+        let into_beat = self.clock - self.clock.round_down(self.tuning.beat);
+        (self.schedule.has_had_turn(self.beat()) || self.clock >= self.gathered_at())
+            && into_beat <= 3 * self.tuning.beat / 4
     }
 
     /// The root takes no report in which a member is past the start of a rule that it has not heard of. One that does not soon report
@@ -193,7 +186,7 @@ impl Hub {
         }
         if is_routine && std::mem::replace(&mut self.schedule.spoke, beat) < beat {
             // Dating it from the start of a stall shows the root that this hub is slow.
-            let stall = self.late_places.stalled_at().map_or(Duration::ZERO, |at| self.clock - at);
+            let stall = self.chores.inbox.stalled_at().map_or(Duration::ZERO, |at| self.clock - at);
             let stamp = self.uplink.root_clock().map(|root| root.at(self.clock) - stall);
             self.uplink.send(&HubToRoot::Idle(stamp), &mut self.out);
         }

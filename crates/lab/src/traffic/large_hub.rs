@@ -20,6 +20,8 @@ enum Case {
     Calm,
     /// A query is added.
     Query,
+    /// Its share of 1,000 sensors are relabelled.
+    Relabel,
     /// The large hub dies.
     Kill,
 }
@@ -34,17 +36,19 @@ impl Case {
         match self {
             Case::Calm => &[],
             Case::Query => &["--fault", "query"],
+            Case::Relabel => &["--fault", "relabel"],
             Case::Kill => &["--fault", "kill"],
         }
     }
 
     /// A fifth over what was counted when each was last lowered. They keep a gain, and are no targets: see
     /// `journal/where-the-time-goes.md`.
-    fn ceilings(self) -> [u64; 5] {
+    fn ceilings(self) -> &'static [u64] {
         match self {
-            Case::Calm => [0, 0, 14_500_000, 33_400, 2_520_000],
-            Case::Query => [2, 0, 22_700_000, 521_000, 3_480_000],
-            Case::Kill => [3, 3570, 26_800_000, 4_610_000, 7_890_000],
+            Case::Calm => &[0, 0, 14_500_000, 33_400, 2_520_000],
+            Case::Query => &[2, 0, 18_800_000, 503_000, 2_960_000, 12, 133_000, 2160],
+            Case::Relabel => &[0, 0, 18_200_000, 650_000, 3_270_000, 162, 150_000, 19_300],
+            Case::Kill => &[3, 3570, 26_800_000, 4_610_000, 7_890_000],
         }
     }
 }
@@ -75,8 +79,12 @@ pub fn run(Args { case }: Args) -> anyhow::Result<bool> {
         ("Bytes that hubs coded or decoded", bytes),
         ("The most of those in one step", most_in_a_step),
         ("Bytes that the root coded or decoded", root.bytes),
+        // These are only for an edit.
+        ("Sessions that hubs began", outcome.welcomes),
+        ("Ingress in the 10 s after the fault", outcome.ingress_after_fault as u64),
+        ("Milliseconds until its stores are current", outcome.recovery.map_or(0, |it| it.0 as u64)),
     ];
-    let rows = counts.into_iter().zip(case.ceilings());
+    let rows = counts.into_iter().zip(case.ceilings().iter().copied());
     println!("| count | found | ceiling |\n|---|---|---|");
     rows.clone().for_each(|((name, found), ceiling)| println!("| {name} | {found} | {ceiling} |"));
     Ok(rows.into_iter().all(|((_, found), ceiling)| found <= ceiling))

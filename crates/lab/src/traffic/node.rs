@@ -129,6 +129,10 @@ impl Node {
         }
     }
 
+    pub fn welcomes(&self) -> u64 {
+        if let Machine::Hub(hub) = &self.machine { hub.session_counts().welcomes } else { 0 }
+    }
+
     /// The hub that a depot reports to.
     pub fn hub(&self, at: Millis) -> Option<String> {
         if let Machine::Depot(depot, ..) = &self.machine { depot.status(now(at)).hub } else { None }

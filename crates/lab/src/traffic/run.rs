@@ -11,7 +11,7 @@ use tiertrack_depot as depot;
 use tiertrack_hub as hub;
 use tiertrack_protocol::Tuning;
 use tiertrack_protocol::signing::PretendKey;
-use tiertrack_query::{Catalog, Fleet, FleetHub, MemoryLog, Millis, Queries, Within};
+use tiertrack_query::{Catalog, Fleet, FleetHub, FleetPatch, MemoryLog, Millis, Queries, Within};
 use tiertrack_root::{Change, Command, Solo, State};
 
 use super::lags::Lags;
@@ -44,6 +44,8 @@ pub enum Fault {
     Sixth,
     /// A query is added.
     Query,
+    /// One sensor in 7,000 is relabelled, which in the whole national fleet is 1,000.
+    Relabel,
 }
 
 #[derive(Default)]
@@ -67,6 +69,10 @@ pub struct Outcome {
     pub moves: u64,
     pub hubs_work: Work,
     pub roots_work: Work,
+    /// Sessions that hubs have begun since the warm-up.
+    pub welcomes: u64,
+    /// IP bytes, in the first 10 s after the fault or its end.
+    pub ingress_after_fault: i64,
     /// The age of each depot's coverage at the end, if it has had a path.
     pub last_ages: Vec<Option<Millis>>,
     pub parts: Parts,
@@ -81,6 +87,7 @@ struct Sample {
     report: u64,
     rebalance: u64,
     throttled: usize,
+    welcomes: u64,
 }
 
 /// Nodes are numbered depots first, in the catalog's order, then hubs, then the root.
@@ -100,7 +107,11 @@ pub fn run_on(fleet: &Fleet, args: &Args, tuning: Tuning) -> anyhow::Result<Outc
     let depots = fleet.depots.len();
     let lost_hubs = (0..fleet.hubs.len()).step_by(if args.fault == Some(Fault::Sixth) { 6 } else { usize::MAX });
     let is_victim = |depot: &usize| {
-        matches!(args.fault, Some(Fault::Country | Fault::Query))
+        // An edit wakes no quiet depot.
+        if matches!(args.fault, Some(Fault::Query | Fault::Relabel)) {
+            return !world.state().catalog().depots[*depot].stale_after.is_quiet();
+        }
+        args.fault == Some(Fault::Country)
             || lost_hubs.clone().any(|hub| fleet.hubs[hub].name == fleet.depots[*depot].hub)
     };
     let victims: Vec<usize> = (0..depots).filter(is_victim).collect();
@@ -141,6 +152,7 @@ pub fn run_on(fleet: &Fleet, args: &Args, tuning: Tuning) -> anyhow::Result<Outc
             }
             Some(Fault::Sixth) => lost_hubs.clone().for_each(|hub| world.network.cut_until[depots + hub] = Millis::MAX),
             Some(Fault::Query) => world.nodes[world.hubs.end].administer(at, new_query()),
+            Some(Fault::Relabel) => world.nodes[world.hubs.end].administer(at, relabel(fleet)),
             Some(Fault::Strand | Fault::StrandParked) => {
                 world.hubs.clone().step_by(4).for_each(|hub| world.network.kill(&mut world.nodes, at, hub));
             }
@@ -153,8 +165,9 @@ pub fn run_on(fleet: &Fleet, args: &Args, tuning: Tuning) -> anyhow::Result<Outc
             let reachable = victims.iter().copied().filter(|&depot| world.network.cut_until[depot] <= healed_at);
             let used = |depot: usize| world.network.bytes[depot] - at_healing[depot];
             let is_current = |depot: usize| {
-                let has_query = world.state().cursor(depot as u32).version == world.state().catalog().version;
-                has_query && world.covered_to(depot) > healed_at.max(at - CURRENT)
+                let cursor = world.state().cursor(depot as u32);
+                cursor.version.max(cursor.fleet) == world.state().catalog().version
+                    && world.covered_to(depot) > healed_at.max(at - CURRENT)
             };
             if reachable.clone().all(is_current) {
                 outcome.recovery = Some((at - healed_at, reachable.map(used).max().unwrap_or(0)));
@@ -195,6 +208,14 @@ pub fn run_on(fleet: &Fleet, args: &Args, tuning: Tuning) -> anyhow::Result<Outc
     outcome.rebalancing = last.rebalance as f64 / last.report as f64;
     outcome.throttled = (last.throttled - first.throttled) as f64 / seconds / fleet.hubs.len() as f64;
     outcome.hubs_work = world.nodes[world.hubs.clone()].iter().map(|hub| hub.work).fold(Work::default(), Work::plus);
+    outcome.welcomes = last.welcomes - first.welcomes;
+    let after_fault = &samples[healed_at as usize / 1000..];
+    outcome.ingress_after_fault = after_fault
+        .iter()
+        .take(11)
+        .next_back()
+        .zip(after_fault.first())
+        .map_or(0, |(to, from)| to.ingress - from.ingress);
     outcome.roots_work = world.nodes[world.hubs.end].work;
     let age = |depot: usize| (world.network.cut_until[depot] + GRACE <= end).then(|| end - world.covered_to(depot));
     outcome.last_ages = (0..depots).map(age).collect();
@@ -208,6 +229,16 @@ pub fn run_on(fleet: &Fleet, args: &Args, tuning: Tuning) -> anyhow::Result<Outc
 fn new_query() -> Change {
     let text = json!({"sql": "SELECT region, count(*) FROM latest WHERE value > 7.5 GROUP BY region", "within": 2});
     Change::PutQuery { name: "added".to_owned(), text: serde_json::from_value(text).expect("it is a query") }
+}
+
+fn relabel(fleet: &Fleet) -> Change {
+    let mut sensors = Vec::from_iter(fleet.sensors.iter().step_by(7000).cloned());
+    let unit = fleet.sensor_labels.iter().position(|label| label == "unit").expect("a generated fleet has that label");
+    for label in sensors.iter_mut().map(|sensor| &mut sensor.labels[unit]) {
+        *label = if label == "dock" { "reefer" } else { "dock" }.into();
+    }
+    let sensor_labels = Some(fleet.sensor_labels.clone());
+    Change::PatchFleet(FleetPatch { sensor_labels, sensors, ..FleetPatch::default() }.into())
 }
 
 impl World {
@@ -273,6 +304,7 @@ impl World {
         let traffic = || self.nodes[self.hubs.start..].iter().map(Node::traffic);
         Sample {
             ingress: self.network.ingress,
+            welcomes: self.nodes[self.hubs.clone()].iter().map(Node::welcomes).sum(),
             uplink: self.network.bytes[..self.hubs.start].iter().sum(),
             report: traffic().map(|traffic| traffic.report).sum(),
             rebalance: traffic().map(|traffic| traffic.rebalance).sum(),

@@ -16,7 +16,7 @@ use tiertrack_query::{Allowance, Fold, Layout, Measure, Monitor, Predicate, Reci
 use self::lists::Lists;
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
-use crate::{DepotConfig, Digest};
+use crate::{DepotConfig, Digest, Token};
 
 /// How many recipes or other old items are searched for a match.
 const MOST_SEEN: usize = 512;
@@ -106,6 +106,12 @@ pub(super) fn code(
         history,
     });
     *old = config.get_or_insert_with(|| Arc::new(DepotConfig { digest, layout, tokens, revoked })).clone();
+}
+
+/// Afterwards `old` has these tokens.
+pub(super) fn code_tokens(coder: &mut Coder, old: &mut Arc<DepotConfig>, tokens: &mut Vec<Token>) {
+    edited(coder, 0, &old.tokens, tokens, plainly);
+    Arc::make_mut(old).tokens.clone_from(tokens);
 }
 
 /// The newest of the former mappings are those that the last config had.

@@ -15,6 +15,7 @@ use super::sync::LastSync;
 use super::table::{Id, Sort, Table};
 use super::trend::Trend;
 use super::{Format, Message, depot_config};
+use crate::amendment::Amend;
 use crate::credit::Spacing;
 use crate::message::{HubHeartbeat, HubToDepot, LayoutChange, Revision, RootHeartbeat, RootToHub, Welcome};
 use crate::time::ClockOffset;
@@ -47,7 +48,8 @@ impl Format for HubToDepot {
     fn code(&mut self, coder: &mut Coder, model: &mut ToDepot) {
         let (lend, fetched) =
             (HubToDepot::Lend { number: 0, slices: vec![] }, HubToDepot::Fetched { id: 0, answer: Answer::NOTHING });
-        let blanks = [Self::blank(), lend, HubToDepot::Welcome(Box::default()), fetched];
+        let blanks =
+            [Self::blank(), lend, HubToDepot::Welcome(Box::default()), fetched, HubToDepot::Amend(Box::default())];
         if !coder.variant(blanks, self) {
             return;
         }
@@ -59,6 +61,7 @@ impl Format for HubToDepot {
                 amounts(coder, slices);
             }
             HubToDepot::Welcome(welcome) => model.welcome(coder, welcome),
+            HubToDepot::Amend(amend) => model.amend(coder, amend),
             HubToDepot::Fetched { id, answer } => {
                 coder.int(Field::Serial, &[1], 0, id);
                 if coder.variant([Answer::Records(Traced::default())], answer)
@@ -82,6 +85,18 @@ impl ToDepot {
         *hold = coder.is(Field::Flag, &[1], *hold);
         *no_root = coder.is(Field::Flag, &[2], *no_root);
         coder.usually(context!(Field::Flag, 2, 1), &tiertrack_query::Filled::NONE, may_fill);
+    }
+
+    fn amend(&mut self, coder: &mut Coder, Amend { amendment, loan, warrant }: &mut Amend) {
+        let mut tokens = amendment.tokens.take();
+        coder.plain(amendment);
+        if coder.is(Field::Flag, &[context!(Field::Flag, 8, 0)], tokens.is_some()) {
+            depot_config::code_tokens(coder, &mut self.config, tokens.get_or_insert_default());
+        }
+        amendment.tokens = tokens;
+        coder.int(Field::Serial, &[0], i128::from(self.loan) + 1, loan);
+        self.loan = *loan;
+        code_warrant(coder, &mut self.warrant, warrant);
     }
 
     fn welcome(&mut self, coder: &mut Coder, welcome: &mut Welcome) {

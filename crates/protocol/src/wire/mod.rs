@@ -197,8 +197,15 @@ impl<M: Message> Decoder<M> {
         Some(Decoder { memory, buffer, ..Decoder::default() })
     }
 
-    pub fn take_back(&mut self, lent: Decoder<M>) {
-        (self.memory, self.is_lent) = (lent.memory, false);
+    /// The same with all that has come after that frame too, for a kind of message that has no [parts](part).
+    pub fn lend_all(&mut self) -> Option<Decoder<M>> {
+        self.left_over = self.left_over.and(Some(self.buffer.len()));
+        self.lend()
+    }
+
+    pub fn take_back(&mut self, mut lent: Decoder<M>) {
+        lent.buffer.append(&mut self.buffer);
+        (self.memory, self.buffer, self.is_lent) = (lent.memory, lent.buffer, false);
     }
 
     /// Takes each frame's size out of `allowance`, and stops before one that it does not cover.

@@ -59,7 +59,9 @@ impl Judge {
                     let waited = last.map_or(0, |it| it.1 + passed);
                     self.absent_since.insert(trouble.clone(), (since, waited));
                     let is_heard = !episode.is_late || (time - episode.raised_at).abs() >= LATE_STANDS_FOR;
-                    verdicts.clear.extend((is_heard && waited.min(covered_to - since) >= PROOF).then(|| trouble.clone()));
+                    verdicts
+                        .clear
+                        .extend((is_heard && waited.min(covered_to - since) >= PROOF).then(|| trouble.clone()));
                 }
                 (None, Trouble::Breached(row) | Trouble::PossiblyBreached(row) | Trouble::TooLate(row))
                     if waiting.contains(&row.query) => {}

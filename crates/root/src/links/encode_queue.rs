@@ -18,8 +18,8 @@ use tiertrack_protocol::{Conn, Traffic};
 
 /// A message with more grants than this takes about as long as handing it over.
 const FEW_GRANTS: usize = 100;
-/// Some milliseconds of work at each end.
-const PLACES_AT_ONCE: usize = 6;
+/// The most places in a job, and the most configs. Either is some milliseconds of work at each end.
+const PIECE: (usize, usize) = (48, 6);
 /// Messages that may wait on one link. An honest hub waits for each answer before it asks again.
 const MOST_UNSENT: usize = 1000;
 
@@ -63,6 +63,8 @@ struct LinkEncoder {
     /// A heartbeat that waits for the encoder to come back.
     heartbeat: Option<RootHeartbeat>,
     priority: Option<Priority>,
+    /// That of its last job, if it keeps its turn.
+    ticket: Option<u64>,
     /// What the hub has spent on acknowledging, and has not been charged for.
     acknowledgements: u64,
 }
@@ -131,13 +133,17 @@ impl EncodeQueue {
     }
 
     pub fn next_job(&mut self) -> Option<Job> {
-        let conn = self.queue.first_entry().filter(|_| self.busy < self.helpers)?.remove();
+        let (Priority { ticket, .. }, conn) =
+            self.queue.first_entry().filter(|_| self.busy < self.helpers)?.remove_entry();
         self.busy += 1;
-        let mut job = self.lend(conn)?;
-        // The hub can decode one piece while the next is encoded. But not if a piece might wait for long, which would part
-        // the hub's burst of depots.
-        if let Some(last) = job.messages.last_mut().filter(|_| self.queue.is_empty()) {
-            self.links.get_mut(&conn)?.unsent.extend(last.split_places(PLACES_AT_ONCE));
+        let (mut job, link) = (self.lend(conn)?, self.links.get_mut(&conn)?);
+        // A job is short, since no heartbeat passes it. And the hub can decode one piece while the next is encoded.
+        let is_slow = |draft: &Draft| matches!(draft.message, RootToHub::Places(_) | RootToHub::Revise(_));
+        if let Some(last) = job.messages.iter().position(is_slow) {
+            let later = job.messages.split_off(last + 1);
+            link.unsent.extend(job.messages[last].split_places(PIECE).into_iter().chain(later));
+            // To wait behind other hubs would part its burst of depots. Revisions take turns, and begin with what is urgent.
+            link.ticket = link.unsent.first().filter(|it| matches!(it.message, RootToHub::Places(_))).and(Some(ticket));
         }
         Some(job)
     }
@@ -152,20 +158,25 @@ impl EncodeQueue {
 
     /// Sends what a link has unsent, or queues it.
     fn attend(&mut self, conn: Conn) {
-        let Some(link) = self.links.get(&conn).filter(|link| link.encoder.is_some() && !link.unsent.is_empty()) else {
+        let Some(link) = self.links.get_mut(&conn).filter(|link| link.encoder.is_some() && !link.unsent.is_empty())
+        else {
             return;
         };
         let is_bulky = |draft: &Draft| match &draft.message {
             RootToHub::Grants { grants, .. } => grants.len() > FEW_GRANTS,
             RootToHub::History(_, blocks) => blocks.len() > 1,
             RootToHub::Warrants(warrants) => warrants.len() > 1,
-            message => matches!(message, RootToHub::Sync(_) | RootToHub::Places(_) | RootToHub::Revise(_)),
+            message => matches!(
+                message,
+                RootToHub::Sync(_) | RootToHub::Places(_) | RootToHub::Revise(_) | RootToHub::AmendStandbys(_)
+            ),
         };
         if self.helpers == 0 || !link.unsent.iter().any(is_bulky) {
             self.lend(conn).into_iter().for_each(|job| self.deliver(job.run()));
         } else {
             self.tickets += 1;
-            self.enqueue(conn, self.tickets);
+            let ticket = link.ticket.take().unwrap_or(self.tickets);
+            self.enqueue(conn, ticket);
         }
     }
 
@@ -214,20 +225,26 @@ mod tests {
     use tiertrack_protocol::wire::Decoder;
 
     #[test]
-    fn a_lone_hubs_places_go_in_pieces_and_in_order() {
+    fn a_hubs_places_go_in_pieces_and_in_order_and_keep_their_turn() {
         let places = |names: std::ops::Range<usize>| RootToHub::Places(names.map(|n| (n.to_string(), None)).collect());
-        let mut encoder = EncodeQueue { helpers: 2, ..EncodeQueue::default() };
-        encoder.open(2);
-        encoder.send(2, RootHeartbeat::default(), [RootToHub::CheckStandby, places(0..14)].map(Draft::from).into());
-        let (mut decoder, mut heard) = (Decoder::<RootToHub>::default(), Vec::new());
-        while let Some(job) = encoder.next_job() {
-            encoder.finish(job.run());
-            let [Effect::Send(2, bytes)] = &encoder.out.finish(Mono::ZERO).actions[..] else {
-                panic!("a piece goes at once")
-            };
-            heard.extend(decoder.decode(bytes).unwrap().into_iter().map(|(message, _)| message));
+        let mut encoder = EncodeQueue { helpers: 1, ..EncodeQueue::default() };
+        for conn in [2, 4] {
+            encoder.open(conn);
+            let messages = [RootToHub::CheckStandby, places(0..100), RootToHub::Probe];
+            encoder.send(conn, RootHeartbeat::default(), messages.map(Draft::from).into());
         }
-        assert_eq!(heard[2..], [places(0..6), places(6..12), places(12..14)]);
+        let (mut decoder, mut heard, mut served) = (Decoder::<RootToHub>::default(), Vec::new(), Vec::new());
+        while let Some(job) = encoder.next_job() {
+            served.push(job.conn);
+            encoder.finish(job.run());
+            for action in encoder.out.finish(Mono::ZERO).actions {
+                if let Effect::Send(2, bytes) = action {
+                    heard.extend(decoder.decode(&bytes).unwrap().into_iter().map(|(message, _)| message));
+                }
+            }
+        }
+        assert_eq!(served, [2, 2, 2, 4, 4, 4]);
+        assert_eq!(heard[2..], [places(0..48), places(48..96), places(96..100), RootToHub::Probe]);
     }
 
     #[test]

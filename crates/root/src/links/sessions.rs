@@ -367,7 +367,7 @@ impl Sessions {
                     link.heartbeat_due_at = link.heartbeat_due_at.min(link.heartbeat_sent_at + gap);
                     due.extend((urgent && link.heartbeat_due_at <= now.mono).then_some(conn));
                 }
-                Mail::Send(message @ Draft { message: RootToHub::Revise(_), .. }) => {
+                Mail::Send(message @ Draft { message: RootToHub::Revise(_) | RootToHub::AmendStandbys(_), .. }) => {
                     link.waiting.push(message);
                     if link.revised_at <= now.mono {
                         link.revised_at = now.mono.max(link.revised_at + REVISE_EVERY);
@@ -750,8 +750,12 @@ impl Sessions {
             repaid: link.repaid,
             version: state.version_for(link.hub).filter(|_| matches!(link.supply, Supply::After(_))),
         };
-        let must_wait =
-            |draft: &Draft| matches!((link.supply, &draft.message), (Supply::Unknown { .. }, RootToHub::Revise(_)));
+        let must_wait = |draft: &Draft| {
+            matches!(
+                (link.supply, &draft.message),
+                (Supply::Unknown { .. }, RootToHub::Revise(_) | RootToHub::AmendStandbys(_))
+            )
+        };
         let ready = link.waiting.iter().position(must_wait).unwrap_or(link.waiting.len());
         let history = self.signer.news(state, conn, &mut link.supply).into_iter().map(Draft::from);
         let mut messages = Vec::from_iter(history.chain(link.waiting.drain(..ready)));

@@ -12,7 +12,7 @@ use tiertrack_query::{Catalog, Compiler, DepotId, Layout, Outline, Shared};
 
 use crate::{State, TokenEntry};
 use tiertrack_protocol::depot_config::{content_hash, digest_of_revoked, digest_of_tokens};
-use tiertrack_protocol::message::{LayoutChange, RootToHub};
+use tiertrack_protocol::message::{LayoutChange, Place, RootToHub};
 use tiertrack_protocol::{DepotConfig, Digest, Role, Token};
 
 /// The tokens that are good at each depot, and the revoked certificates.
@@ -101,7 +101,7 @@ impl std::fmt::Debug for Compilers {
 #[derive(Clone, Debug)]
 pub(crate) struct Draft {
     pub message: RootToHub,
-    lacks: Option<Box<Lacking>>,
+    lacks: Option<Arc<Lacking>>,
 }
 
 /// The depots whose configs a message lacks, and what they are made from, as it was when the message was.
@@ -121,9 +121,12 @@ impl From<RootToHub> for Draft {
 }
 
 impl Draft {
-    /// Leaves this one with its first `count` places, and returns the rest.
-    pub fn split_places(&mut self, count: usize) -> Option<Draft> {
+    /// Leaves this one with no more than so many places and configs, and returns the rest.
+    pub fn split_places(&mut self, (most, most_configs): (usize, usize)) -> Option<Draft> {
         let RootToHub::Places(places) = &mut self.message else { return None };
+        let has_config = |place: &Place| self.lacks.as_ref().is_some_and(|it| it.depots.contains(&place.depot));
+        let mut with_configs = (0..places.len().min(most)).filter(|&at| places[at].1.as_ref().is_some_and(has_config));
+        let count = with_configs.nth(most_configs).unwrap_or(most);
         let rest = (places.len() > count).then(|| places.split_off(count))?;
         Some(Draft { message: RootToHub::Places(rest), lacks: self.lacks.clone() })
     }

@@ -61,6 +61,7 @@ impl State {
 
     pub(super) fn revise_with(&mut self, before: &Catalog, is_new_fleet: bool, findings: &Findings) {
         let (deleted, access) = (self.catalog.deleted_since(before), self.index.access.clone());
+        let prepared = self.standbys_with_configs();
         let mut news = vec![None; self.catalog.depots.len()];
         if is_new_fleet || self.catalog.version != before.version {
             self.revise_layouts(before, &mut news, findings);
@@ -81,26 +82,35 @@ impl State {
         }
         self.follow_access();
 
+        let revision_of = |(news, depot): (Option<News>, DepotId)| {
+            let (layout, renumbering) = news.unwrap_or_default();
+            let has_new_tokens = access.digest(depot) != self.index.access.digest(depot);
+            (has_new_tokens || layout != LayoutChange::None).then(|| MemberRevision {
+                depot,
+                digest: self.index.digest(depot),
+                layout,
+                renumbering,
+                tokens: has_new_tokens.then(|| self.index.access.tokens(depot)),
+                warrant: None,
+            })
+        };
+        let mut revisions = Vec::from_iter(news.into_iter().zip(0..).map(revision_of));
+        let amendments = Vec::from_iter(prepared.into_iter().filter_map(|(hub, depot)| {
+            Some((hub, depot, revisions[depot as usize].as_ref()?.amendment(&deleted, &self.index.access.revoked)?))
+        }));
         let linked = self.hubs.iter().filter(|record| record.active_link().is_some()).filter_map(HubRecord::cohort);
         for id in linked.collect::<Vec<_>>() {
-            let revision_of = |&depot: &DepotId| {
-                let (layout, renumbering) = news[depot as usize].take().unwrap_or_default();
-                let has_new_tokens = access.digest(depot) != self.index.access.digest(depot);
-                (has_new_tokens || layout != LayoutChange::None).then(|| MemberRevision {
-                    depot,
-                    digest: self.index.digest(depot),
-                    layout,
-                    renumbering,
-                    tokens: has_new_tokens.then(|| self.index.access.tokens(depot)),
-                    warrant: self.warrant(depot, None),
-                })
-            };
-            let members: Vec<_> = self.cohorts[&id].members.iter().filter_map(revision_of).collect();
+            let members = self.cohorts[&id].members.iter().filter_map(|&depot| revisions[depot as usize].take());
+            let mut members =
+                Vec::from_iter(members.map(|it| MemberRevision { warrant: self.warrant(it.depot, None), ..it }));
+            // The others will not report for a while anyway.
+            members.sort_by_key(|it| self.is_quiet(it.depot));
             // Hubs refuse revoked certificates, and ask again after a change of fleet about depots that were not in it.
             if !members.is_empty() || is_new_fleet || access.revoked != self.index.access.revoked {
                 self.send_revisions(id, &deleted, members);
             }
         }
+        self.amend_standby_configs(amendments);
     }
 
     /// Call once the index has the new outlines.

@@ -33,12 +33,13 @@ fn a_large_hub_welcomes_its_depots_a_few_at_a_time_after_a_change_and_none_falls
     plan.roster.depots[30..].iter_mut().for_each(|depot| depot.stale_after = 300_000.try_into().unwrap());
     plan.tuning.limit_ppm = 1_000_000;
     let mut world = World::new(plan, false).unwrap();
+    world.relays[0].process = world.relays[0].process.take().map(|hub| hub.with_slice(1));
     world.run_for(16_000).unwrap();
     let digests = |world: &World| {
         Vec::from_iter(world.sites.iter().map(|site| site.process.as_ref().unwrap().config().unwrap().digest))
     };
     let (mut before, mut counts) = (digests(&world), Vec::new());
-    after(&mut world, Action::AddSensor { depot: 0 }, 0);
+    after(&mut world, Action::ToggleColumn, 0);
     for _ in 0..500 {
         world.run_for(10).unwrap();
         let now = digests(&world);

@@ -7,6 +7,7 @@
 
 mod absent_neighbours;
 mod alarms;
+mod amendments;
 mod answers;
 mod archive;
 mod arrears;

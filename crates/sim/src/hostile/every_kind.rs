@@ -83,7 +83,9 @@ impl Lies for Inventions {
                 self.inventor.graft(&mut welcome.restore_id);
                 self.graft_on(&mut welcome.cursor);
             }
-            HubToDepot::Drain { .. } | HubToDepot::Fetched { .. } | HubToDepot::Taken(_) if is_rare_due => {
+            HubToDepot::Drain { .. } | HubToDepot::Fetched { .. } | HubToDepot::Taken(_) | HubToDepot::Amend(_)
+                if is_rare_due =>
+            {
                 self.mutate(message)
             }
             _ => {}

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use tiertrack_protocol::amendment::{Amend, ConfigAmendment};
 use tiertrack_protocol::inquiry::{self, Inquiry};
 use tiertrack_protocol::message::{HubHeartbeat, HubToDepot, Welcome};
 use tiertrack_protocol::pending::{Chosen, PendingAction};
@@ -49,6 +50,11 @@ impl Thief {
         Welcome { config: Some(config), ..last }
     }
 
+    fn first_amendment(&self) -> Amend {
+        let amend = |it: &HubToDepot| if let HubToDepot::Amend(amend) = it { Some(Amend::clone(amend)) } else { None };
+        self.kept.borrow().iter().find_map(amend).unwrap()
+    }
+
     /// On every link, again and again, and demands that `holds` all along.
     fn says(&self, world: &mut World, message: HubToDepot, holds: impl Fn(&mut World) -> bool) {
         self.to_say.replace(Some(message));
@@ -61,7 +67,7 @@ fn watched() -> (World, Thief) {
     let (mut world, thief) = (World::new(Plan::quiet(&[2], 2, [].into()), false).unwrap(), Thief::default());
     world.forger = Some(Forger::new(THIEF_HUB));
     world.forger().lies = Some(Box::new(thief.clone()));
-    act(&mut world, &[TOGGLE]);
+    act(&mut world, &[TOGGLE, RELINK]);
     assert!(has_token(&mut world));
     (world, thief)
 }
@@ -131,6 +137,31 @@ fn a_config_is_not_taken_under_a_hubs_signature_or_under_the_warrant_of_another(
         }
         let welcome = Welcome { digest: forged.digest, config: Some(forged.into()), warrant: Some(warrant), ..welcome };
         thief.says(&mut world, HubToDepot::Welcome(welcome.into()), |world| config(world) == honest);
+    }
+}
+
+#[test]
+fn an_amendment_is_not_taken_under_a_hubs_signature_or_under_the_warrant_of_another_or_a_second_time() {
+    for lie in ["signs itself", "borrows a warrant", "has no warrant", "repeats"] {
+        let (mut world, thief) = watched();
+        let (with_token, amend) = (config(&world), thief.first_amendment());
+        act(&mut world, &[TOGGLE]);
+        let honest = config(&world);
+        assert!(!has_token(&mut world) && amend.amendment.apply(&honest).as_ref() == Some(&*with_token));
+
+        let forged = DepotConfig::new(honest.layout.clone(), vec![Token::new([7; 32], Role::Admin)], [].into());
+        let amendment =
+            ConfigAmendment { digest: forged.digest, tokens: Some(forged.tokens.clone()), ..Default::default() };
+        let mut terms = Terms { config: Some(forged.content_hash()), ..amend.warrant.as_ref().unwrap().terms.clone() };
+        terms.edition.changes += 2;
+        let own = terms.sign_for(&NODE.name(), &PretendKey::hub(&THIEF_HUB.name()));
+        let amend = match lie {
+            "signs itself" => Amend { amendment, warrant: Some(own.into()), ..amend },
+            "borrows a warrant" => Amend { amendment, ..amend },
+            "has no warrant" => Amend { amendment, warrant: None, ..amend },
+            _ => amend,
+        };
+        thief.says(&mut world, HubToDepot::Amend(amend.into()), |world| config(world) == honest);
     }
 }
 

@@ -125,8 +125,11 @@ impl Lies for RandomLies {
     }
 
     fn to_depot(&mut self, message: &mut HubToDepot) {
-        // Welcomes are rare, and are what a depot saves.
-        self.maybe(if matches!(message, HubToDepot::Welcome(_)) { self.down.min(2) } else { self.down }, message);
+        // These are rare, and are what a depot saves.
+        self.maybe(
+            if matches!(message, HubToDepot::Welcome(_) | HubToDepot::Amend(_)) { self.down.min(2) } else { self.down },
+            message,
+        );
         if let HubToDepot::Welcome(welcome) = message
             && let Some(config) = &mut welcome.config
         {

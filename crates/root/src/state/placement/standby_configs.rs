@@ -4,12 +4,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tiertrack_protocol::amendment::ConfigAmendment;
 use tiertrack_protocol::message::{Place, RootToHub, tag};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::TICK;
 use tiertrack_query::{DepotId, HubId};
 
 use crate::state::State;
+use crate::state::revisions::CONFIGS_AT_ONCE;
 
 /// So the national fleet is gone through in 15 s.
 const DEPOTS_IN_A_TICK: usize = 1024;
@@ -25,7 +27,7 @@ impl State {
         if self.is_behind || !self.has_spare_budget() || self.placement.moves.len() >= CONFIGS_IN_A_TICK {
             return;
         }
-        // Each edit outdates them all, and hubs' acknowledgements of a whole round take a fifteenth of a minute's limit.
+        // An edit may outdate many, and hubs' acknowledgements of a whole round take a fifteenth of a minute's limit.
         if self.meter.has_seen_an_edit(self.catalog.version) && !self.budget.is_nearly_empty(self.now, self.limit()) {
             return;
         }
@@ -52,6 +54,28 @@ impl State {
                 ));
             }
             self.tell(hub, self.with_configs(RootToHub::Places(places), depots));
+        }
+    }
+
+    /// The depots whose present configs are held for them, each after the hub, in order.
+    pub(in crate::state) fn standbys_with_configs(&self) -> Vec<(HubId, DepotId)> {
+        let is_held = |&&(hub, depot): &&(HubId, DepotId)| {
+            self.hubs[hub as usize].active_link().is_some()
+                && self.placement.links[&(depot, hub)].standby.config == Some(tag(self.index.digest(depot)))
+        };
+        self.placement.by_hub.iter().filter(is_held).copied().collect()
+    }
+
+    /// Keeps those up to date after a change, for a few bytes each.
+    pub(in crate::state) fn amend_standby_configs(&mut self, amendments: Vec<(HubId, DepotId, ConfigAmendment)>) {
+        for part in amendments.chunk_by(|a, b| a.0 == b.0).flat_map(|of_hub| of_hub.chunks(CONFIGS_AT_ONCE)) {
+            let named = part.iter().map(|(hub, depot, amendment)| {
+                let config = Some(tag(amendment.digest));
+                self.placement.links.entry((*depot, *hub)).and_modify(|link| link.standby.config = config);
+                (self.catalog.depots[*depot as usize].name.clone(), amendment.clone())
+            });
+            let message = RootToHub::AmendStandbys(named.collect());
+            self.tell(part[0].0, message);
         }
     }
 

@@ -21,7 +21,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tiertrack_archive::Location;
-use tiertrack_hub::{Config, Hub, Status};
+use tiertrack_hub::{Config, Hub, SessionCounts, Status};
 use tiertrack_protocol::Traffic;
 use tiertrack_query::Time;
 use tiertrack_store::Limits;
@@ -165,7 +165,7 @@ async fn drive(
         relay.deliver(hub);
         *root_time.lock() = hub.root_time();
         let status = hub.status();
-        meters.show(&status, hub.traffic());
+        meters.show(&status, hub.traffic(), hub.session_counts());
         if status.root != root {
             root = status.root;
             match &root {
@@ -183,6 +183,8 @@ struct Meters {
     throttled: Gauge,
     /// Reports, rebalancing and the rest.
     traffic: [Counter; 3],
+    welcomes: Counter,
+    amendments: Counter,
 }
 
 impl Meters {
@@ -199,17 +201,26 @@ impl Meters {
             connected: gauge("hub_depots_connected", "Depots with a link to this hub"),
             throttled: gauge("hub_throttled", "Whether reports are being slowed to stay under the traffic limit"),
             traffic: ["report", "rebalance", "other"].map(|kind| traffic.get_or_create_owned(&[("kind", kind)])),
+            welcomes: Counter::default(),
+            amendments: Counter::default(),
         };
+        registry.register("hub_welcomes", "Sessions that this hub has begun with depots", meters.welcomes.clone());
+        registry.register(
+            "hub_amendments",
+            "Changes that it has passed on within a session",
+            meters.amendments.clone(),
+        );
         registry.register("link_bytes", "Payload on the links to depots, both ways", traffic);
         meters
     }
 
-    fn show(&self, status: &Status, Traffic { report, rebalance, other }: Traffic) {
+    fn show(&self, status: &Status, Traffic { report, rebalance, other }: Traffic, sessions: SessionCounts) {
         self.rooted.set(status.root.is_some().into());
         self.members.set(status.members as i64);
         self.connected.set(status.links as i64);
         self.throttled.set(status.throttled.into());
-        for (counter, total) in self.traffic.iter().zip([report, rebalance, other]) {
+        let counters = self.traffic.iter().chain([&self.welcomes, &self.amendments]);
+        for (counter, total) in counters.zip([report, rebalance, other, sessions.welcomes, sessions.amendments]) {
             counter.inc_by(total - counter.get());
         }
     }
