@@ -163,8 +163,15 @@ impl Command {
     pub fn is_routine(&self) -> bool {
         match self.message() {
             Some(HubToRoot::Report(report)) => report.seq > 1 && !report.ack_now,
-            Some(message) => matches!(message, HubToRoot::Idle(_)),
-            None => matches!(self, Command::Tick { .. } | Command::Delivered(_)),
+            Some(HubToRoot::Presence(changes)) => {
+                changes.iter().all(|it| it.link.is_none_or(|it| it.request.is_none()))
+            }
+            Some(message) => matches!(message, HubToRoot::Idle(_) | HubToRoot::Hears(_) | HubToRoot::Facts(_)),
+            None => match self {
+                // A hub that has spent credit may be waiting for more.
+                Command::Link { event, .. } => matches!(event.event, LinkEvent::Metered) && event.on_credit == 0,
+                command => matches!(command, Command::Tick { .. } | Command::Delivered(_) | Command::Alarms(_)),
+            },
         }
     }
 }
