@@ -68,6 +68,11 @@ pub trait Machine: Default + Send + Sync + 'static {
     /// Must depend on nothing but the state and the command.
     fn apply(&mut self, command: Self::Command) -> Self::Output;
 
+    /// How long the work took that was done beforehand for the commands since the last call. A replay would have to do it too.
+    fn take_work_done_ahead(&mut self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Makes a [`Machine::snapshot`] of what an earlier release held. It need not be the same at every member.
     fn convert(older: Older) -> io::Result<Vec<u8>> {
         Err(io::Error::other(format!("its log has format version {}, which this program cannot read", older.version)))

@@ -74,7 +74,7 @@ impl<M: Machine> Replica<M> {
                     Ok(Vec::new())
                 }
             })?;
-            replay.lock().applying += began.elapsed();
+            replay.lock().applying += began.elapsed() + machine.take_work_done_ahead();
             if let Some(watcher) = watcher.get() {
                 outputs.iter().for_each(|output| drop(watcher.send(output.clone())));
             }

@@ -19,36 +19,51 @@ pub(crate) type HalfHash = [u8; 16];
 
 /// Of a value's bytes in postcard.
 pub fn hash_of(value: &impl Serialize) -> Hash {
-    let bytes = postcard::to_stdvec(value).expect("what is hashed can be serialised");
-    digest(&SHA256, &bytes).as_ref().try_into().expect("it has 32 bytes")
+    hash_of_bytes(&postcard::to_stdvec(value).expect("what is hashed can be serialised"))
+}
+
+fn hash_of_bytes(bytes: &[u8]) -> Hash {
+    digest(&SHA256, bytes).as_ref().try_into().expect("it has 32 bytes")
 }
 
 fn half_hash_of(value: &impl Serialize) -> HalfHash {
     *hash_of(value).first_chunk().expect("it has 32 bytes")
 }
 
-#[derive(Serialize)]
-struct HashedMeasure {
-    form: HalfHash,
-    sensors: HalfHash,
-    tightest: Allowance,
-    feeds: SmallVec<[Feed; 1]>,
-}
+/// What is hashed of a whole layout: its versions, the hash of its head, and its measures, as postcard would write them. A root
+/// does this for 40 million measures at each change of the catalog.
+struct Hashed(Vec<u8>);
 
-fn whole_hash(versions: (Version, Version), head: Hash, measures: impl Iterator<Item = HashedMeasure>) -> Hash {
-    hash_of(&(versions, head, Vec::from_iter(measures)))
+impl Hashed {
+    fn new(versions: (Version, Version), head: Hash, measures: usize) -> Hashed {
+        let mut hashed = Hashed(Vec::with_capacity(48 * (1 + measures)));
+        hashed.write(&(versions, head, measures));
+        hashed
+    }
+
+    fn add_measure(&mut self, form: HalfHash, sensors: HalfHash, tightest: Allowance, feeds: &[Feed]) {
+        self.0.extend_from_slice([form, sensors].as_flattened());
+        self.write(&(tightest, feeds));
+    }
+
+    fn write(&mut self, value: &impl Serialize) {
+        self.0 = postcard::to_extend(value, std::mem::take(&mut self.0)).expect("what is hashed can be serialised");
+    }
+
+    fn finish(self) -> Hash {
+        hash_of_bytes(&self.0)
+    }
 }
 
 impl Layout {
     pub fn content_hash(&self) -> Hash {
         let (form_of, mut lists) = (self.form_hasher(), HashMap::new());
-        let measures = self.measures.iter().map(|measure| HashedMeasure {
-            form: form_of(measure),
-            sensors: *lists.entry(Arc::as_ptr(&measure.sensors)).or_insert_with(|| half_hash_of(&measure.sensors)),
-            tightest: measure.tightest,
-            feeds: measure.feeds.clone(),
-        });
-        whole_hash((self.version, self.fleet), hash_of(&self.head()), measures)
+        let mut hashed = Hashed::new((self.version, self.fleet), hash_of(&self.head()), self.measures.len());
+        for measure in &self.measures {
+            let sensors = *lists.entry(Arc::as_ptr(&measure.sensors)).or_insert_with(|| half_hash_of(&measure.sensors));
+            hashed.add_measure(form_of(measure), sensors, measure.tightest, &measure.feeds);
+        }
+        hashed.finish()
     }
 
     /// Hashes the recipe and the predicates of one of its measures.
@@ -64,17 +79,20 @@ impl Layout {
 impl Outline {
     /// That of its layout, which is from this catalog.
     pub fn content_hash(&self, catalog: &Catalog) -> Hash {
-        let mut lists = HashMap::new();
-        let measures = self.measures().map(|no| {
-            let ([list, form], cells) = self.body.measures.get(no);
-            let queries = cells.map(|cell| (cell, &catalog.queries[&cell.query]));
-            HashedMeasure {
-                form: self.body.form_hashes[form as usize],
-                sensors: *lists.entry(list).or_insert_with(|| half_hash_of(&self.sensors(no))),
-                tightest: queries.clone().map(|(_, query)| query.allowance).min().unwrap_or(0),
-                feeds: queries.map(|(cell, query)| Feed { cell, born: query.born }).collect(),
+        let queries = HashMap::from_iter(catalog.queries.iter().map(|(&id, it)| (id, (it.born, it.allowance))));
+        let mut hashed = Hashed::new((self.version, self.fleet), self.head.hash, self.measures().len());
+        let (mut lists, mut feeds) = (HashMap::new(), Vec::new());
+        for no in self.measures() {
+            let (([list, form], cells), mut tightest) = (self.body.measures.get(no), Allowance::MAX);
+            feeds.clear();
+            for cell in cells {
+                let (born, allowance) = queries[&cell.query];
+                tightest = tightest.min(allowance);
+                feeds.push(Feed { cell, born });
             }
-        });
-        whole_hash((self.version, self.fleet), self.head.hash, measures)
+            let sensors = *lists.entry(list).or_insert_with(|| half_hash_of(&self.sensors(no)));
+            hashed.add_measure(self.body.form_hashes[form as usize], sensors, tightest, &feeds);
+        }
+        hashed.finish()
     }
 }

@@ -19,6 +19,7 @@ pub(crate) mod sensors {
         /// How many bytes of the last name come before `name`.
         #[serde(default)]
         prefix: u8,
+        #[serde(borrow)]
         name: Cow<'a, str>,
         added: Version,
         retired: Option<Version>,

@@ -4,6 +4,7 @@
 //! **unknown part**: the interval that a lost disk left in a window, which can never be made exact.
 
 use std::borrow::Cow;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
@@ -188,19 +189,20 @@ impl Ledger {
 
     /// The rows that a cell's is among, by group.
     pub fn open_page(&mut self, cell: Cell, window: Time) -> &mut BTreeMap<u32, Span> {
-        self.note_page(cell.query, window, true);
-        self.pages.entry((cell.query, window)).or_insert_with(Page::empty).open_at(cell.group)
-    }
-
-    fn note_page(&mut self, query: QueryId, window: Time, is_open: bool) {
-        self.open.extend(is_open.then_some((query, window)));
-        self.last_windows.entry(query).and_modify(|last| *last = window.max(*last)).or_insert(window);
+        let entry = self.pages.entry((cell.query, window));
+        if !matches!(&entry, Entry::Occupied(page) if matches!(**page.get(), Page::Open(_))) {
+            self.open.insert((cell.query, window));
+            note_window(&mut self.last_windows, cell.query, window);
+        }
+        entry.or_insert_with(Page::empty).open_at(cell.group)
     }
 
     /// Works out what is not saved.
     pub fn rederive(&mut self) {
-        let pages = Vec::from_iter(self.pages.iter().map(|(&key, page)| (key, !matches!(**page, Page::Packed(_)))));
-        pages.into_iter().for_each(|((query, window), is_open)| self.note_page(query, window, is_open));
+        for (&(query, window), page) in &self.pages {
+            self.open.extend((!matches!(**page, Page::Packed(_))).then_some((query, window)));
+            note_window(&mut self.last_windows, query, window);
+        }
     }
 
     pub fn forget(&mut self, query: QueryId) {
@@ -213,6 +215,10 @@ impl Ledger {
         self.pages.extract_if(keys.clone(), |_, _| true).for_each(drop);
         self.open.extract_if(keys, |_| true).for_each(drop);
     }
+}
+
+fn note_window(last_windows: &mut foldhash::HashMap<QueryId, Time>, query: QueryId, window: Time) {
+    last_windows.entry(query).and_modify(|last| *last = window.max(*last)).or_insert(window);
 }
 
 /// Honest sums never get near the limit, so this only stops a liar from causing an overflow.

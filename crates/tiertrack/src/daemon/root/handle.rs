@@ -31,14 +31,29 @@ use crate::http::ApiError;
 const PATIENCE: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
-pub(super) struct Replicated(pub State);
+pub(super) struct Replicated(pub State, pub TrialTime);
+
+/// How long the last trial took, and those of the changes of fleet that have lately been applied.
+#[derive(Default)]
+pub(super) struct TrialTime {
+    pub tried: Mutex<Duration>,
+    applied: Duration,
+}
 
 impl Machine for Replicated {
     type Command = Command;
     type Output = Applied;
 
     fn apply(&mut self, command: Command) -> Applied {
-        self.0.apply(command)
+        let applied = self.0.apply(command);
+        if matches!(applied.outcome, Outcome::Fleet(_)) {
+            self.1.applied += std::mem::take(self.1.tried.get_mut());
+        }
+        applied
+    }
+
+    fn take_work_done_ahead(&mut self) -> Duration {
+        std::mem::take(&mut self.1.applied)
     }
 
     fn convert(older: Older) -> io::Result<Vec<u8>> {
@@ -50,7 +65,7 @@ impl Machine for Replicated {
     }
 
     fn restore(snapshot: &[u8]) -> io::Result<Self> {
-        State::restore(snapshot).map(Self).map_err(io::Error::other)
+        State::restore(snapshot).map(|state| Self(state, TrialTime::default())).map_err(io::Error::other)
     }
 
     fn digest(&self) -> impl FnOnce() -> u64 + Send + 'static {

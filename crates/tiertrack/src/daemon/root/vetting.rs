@@ -186,6 +186,12 @@ impl Root {
     ) -> Result<T, ApiError> {
         let turn = self.turns.trial.clone().lock_owned().await;
         let copy = self.read(State::duplicate).await;
-        effort::within(limit, turn, || work(copy)).await
+        let (began, group) = (Instant::now(), self.group.clone());
+        effort::within(limit, turn, move || {
+            let done = work(copy);
+            group.read(|machine| *machine.1.tried.lock() = began.elapsed());
+            done
+        })
+        .await
     }
 }
