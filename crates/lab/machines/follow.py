@@ -45,7 +45,7 @@ def read_stream(network: Network, root: str, queue: "Queue[tuple[dict[str, Any],
     parent = multiprocessing.parent_process()
     while parent and parent.is_alive():
         try:
-            for line in network.ask(root, "answers/stream?query=warm_units", timeout=10):
+            for line in network.ask(root, "answers/stream?query=warm_units&most_silent=0", timeout=10):
                 if not parent.is_alive():
                     break
                 if line.startswith(b"data:"):

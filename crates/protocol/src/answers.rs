@@ -90,6 +90,9 @@ pub struct Source {
     /// Those of them whose newest reading was over 5 minutes old when it came, beyond what their periods allow.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub behind: Vec<String>,
+    /// How many more are silent than the request's `most_silent` lets it list.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub more_silent: Option<u32>,
     /// How many readings it has acknowledged, and cannot judge yet. No answer includes them. Left out as `readings` is.
     #[serde(default, skip_serializing_if = "is_greatest")]
     pub pending: u32,

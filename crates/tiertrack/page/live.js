@@ -106,7 +106,7 @@ function streamPath() {
   if (!store.isLarge) return "answers/stream?summary=true";
   const shown = [...new Set([...pins.names(), route().query])].filter((name) => store.texts.has(name));
   const queries = shown.length ? shown.map((name) => ["query", name]) : [["answers", false]];
-  return `answers/stream?summary=true&sources=false&${new URLSearchParams(queries)}`;
+  return `answers/stream?summary=true&sources=false&most_silent=1&${new URLSearchParams(queries)}`;
 }
 
 /** Ends when the stream falls behind, or another is wanted. */

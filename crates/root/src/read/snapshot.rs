@@ -176,6 +176,7 @@ impl Reader {
             depots: self.0.views(),
             only: only.or_else(|| Some(scope.as_ref()?.depots.clone())),
             scope,
+            most_silent: usize::MAX,
         };
         sources.throttled = state.throttled_hubs(&sources);
         Ok(ReadSnapshot {

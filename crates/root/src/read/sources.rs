@@ -31,6 +31,8 @@ pub struct Sources {
     /// The depots that were asked for, in order, unless all were.
     pub(super) only: Option<Vec<DepotId>>,
     pub(super) scope: Option<Arc<Scope>>,
+    /// The most silent sensors that a source names.
+    pub(super) most_silent: usize,
 }
 
 impl Sources {
@@ -46,6 +48,10 @@ impl Sources {
     pub fn kept(&self) -> Sources {
         let depots = self.only.as_ref().map_or_else(|| self.depots.clone(), |only| self.depots.only(only));
         Sources { depots, ..self.clone() }
+    }
+
+    pub fn with_most_silent(&self, most_silent: usize) -> Sources {
+        Sources { most_silent, ..self.clone() }
     }
 
     /// The most bytes that it comes to hold by itself, once every depot has reported again.
@@ -119,6 +125,7 @@ impl Sources {
         let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
         let [hub, home] = self.hub_and_home(id).map(|hub| self.hub_name(hub).into());
         let name = |it: &SilentSensor| entry.sensors[usize::from(it.no)].name.to_string();
+        let listed = || self.shown_silent(id).take(self.most_silent);
         Source {
             depot: entry.name.as_str().into(),
             hub,
@@ -130,8 +137,9 @@ impl Sources {
             readings: self.readings(id),
             stale: self.is_stale(id),
             stale_after: entry.stale_after,
-            silent: self.shown_silent(id).map(|it| (name(it), it.since)).collect(),
-            behind: self.shown_silent(id).filter(|it| it.is_behind).map(name).collect(),
+            silent: listed().map(|it| (name(it), it.since)).collect(),
+            behind: listed().filter(|it| it.is_behind).map(name).collect(),
+            more_silent: Some(self.shown_silent(id).skip(self.most_silent).count() as u32).filter(|&more| more > 0),
             pending: if self.sees_all_of(id) { depot.cursor.pending } else { u32::MAX },
             has_pending: !self.sees_all_of(id) && depot.cursor.pending > 0,
             hole: depot.cursor.hole,

@@ -73,3 +73,17 @@ fn a_summary_stands_in_for_the_sources_and_they_can_be_found_a_page_at_a_time() 
     assert_eq!(find("depot=d3&depot=d1&depot=d9"), json!([["d1", "d3"], 2, null]));
     assert_eq!(refusal(root.get("/api/v1/sources?limit=5001")), 400);
 }
+
+#[test]
+fn a_source_counts_the_silent_sensors_that_it_is_not_to_name() {
+    let network = Network::start_with(write_fleet, &["--no-sensors"]);
+    network.await_source("d1", "has silent sensors", |it| it["silent"].as_object().unwrap().len() > 1);
+    let source = |more: &str| {
+        network.api("r1").get(&format!("/api/v1/answers?depot=d1{more}")).map(|mut it| it["sources"][0].take())
+    };
+    let count = |source: &Value| source["silent"].as_object().unwrap().len();
+    let [all, one, roomy] = ["", "&most_silent=1", "&most_silent=99"].map(|more| source(more).unwrap());
+    assert_eq!((count(&one), &one["more_silent"]), (1, &json!(count(&all) - 1)));
+    assert_eq!((&roomy["silent"], &roomy["more_silent"]), (&all["silent"], &Value::Null));
+    assert_eq!(refusal(source("&most_silent=-1")), 400);
+}

@@ -117,6 +117,18 @@ fn a_change_of_fleet_that_has_been_tried_reads_no_row_and_compiles_nothing() {
     assert_eq!(state.catalog.fleet_version, 1);
 }
 
+#[test]
+fn a_view_of_one_depot_keeps_as_little_in_a_fleet_that_is_a_hundred_times_larger() {
+    let [small, large] = [2, 200].map(|depots| {
+        let state = founded(&fleet((0..depots).map(|no| (no, (no, 0)))), 3);
+        let selection = crate::Selection { depots: Some(vec!["d1".into()]), ..Default::default() };
+        let snapshot = state.read_snapshot(&selection, 1, &[]).unwrap();
+        assert_eq!(snapshot.sources().kept().all(), snapshot.sources().all());
+        snapshot.sources().kept().size()
+    });
+    assert_eq!(small, large);
+}
+
 /// How many rows, queries at a depot, and different projections the work looks at.
 fn effort_of(work: impl FnOnce() + Send) -> usize {
     let (count, pool) =

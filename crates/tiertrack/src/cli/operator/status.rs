@@ -1,9 +1,7 @@
 //! `tiertrack status`.
 
-use std::collections::BTreeMap;
-
 use serde::Deserialize;
-use serde_json::from_value;
+
 use tiertrack_protocol::answers::{HubStatus, Source, Status};
 use tiertrack_query::Time;
 
@@ -41,10 +39,8 @@ struct Member {
 pub fn run(output: &Output) -> anyhow::Result<()> {
     let client = output.client.connect()?;
     let mut report = client.get("/api/v1/status")?;
-    // Only the sources are wanted, so ask for no more than one query's rows.
-    let queries: BTreeMap<String, f64> = from_value(report["query_bytes_per_s"].clone())?;
-    let only = queries.keys().next().map(|name| format!("?query={}", super::escape(name)));
-    let sources = client.get(&format!("/api/v1/answers{}", only.unwrap_or_default())).map(|mut snapshot| {
+    let names = if output.json { "" } else { "&most_silent=1" };
+    let sources = client.get(&format!("/api/v1/answers?answers=false{names}")).map(|mut snapshot| {
         (report["time"], report["sources"]) = (snapshot["time"].take(), snapshot["sources"].take());
     });
     report["nodes"] = client.get("/api/v1/nodes")?["nodes"].take();

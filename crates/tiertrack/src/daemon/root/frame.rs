@@ -39,6 +39,7 @@ pub(super) struct Edition {
 pub(super) struct SourceDetail {
     pub has_sources: bool,
     pub has_summary: bool,
+    pub most_silent: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -116,9 +117,11 @@ impl Frame {
 impl SourceDetail {
     /// Writes a reply's first fields, and leaves it open.
     pub fn write(self, text: &mut Vec<u8>, old: Option<&Sources>, new: &Sources) {
+        let (old, new) =
+            (old.map(|old| old.with_most_silent(self.most_silent)), new.with_most_silent(self.most_silent));
         let Answers { version, time, throttled, spacing, sources, retired, .. } = match old {
             _ if !self.has_sources => new.none(),
-            Some(old) => new.changed_since(old),
+            Some(old) => new.changed_since(&old),
             None => new.all(),
         };
         let head = Head {

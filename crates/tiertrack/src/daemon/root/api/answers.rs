@@ -42,6 +42,8 @@ pub(super) struct Wanted {
     answers: Option<bool>,
     /// With `true`, there is also a `summary` of the sources.
     summary: Option<bool>,
+    /// A source names at most so many sensors in `silent`, and counts the rest in `more_silent`.
+    most_silent: Option<usize>,
     /// Show the windows that start at this time or later, instead of the current one and the two before.
     from: Option<i64>,
     /// Show no window that starts later than this.
@@ -64,6 +66,10 @@ impl FromRequestParts<Root> for Wanted {
                 "sources" => wanted.sources = Some(flag()?),
                 "answers" => wanted.answers = Some(flag()?),
                 "summary" => wanted.summary = Some(flag()?),
+                "most_silent" => {
+                    let most = value.parse().map_err(|_| ApiError::bad_request("`most_silent` must be a whole number"));
+                    wanted.most_silent = Some(most?);
+                }
                 "depot" => drop(wanted.depot.insert(value)),
                 "query" => drop(wanted.query.insert(value)),
                 "from" => wanted.from = Some(time()?),
@@ -96,7 +102,11 @@ impl Wanted {
             Some(false) => Some(BTreeSet::new()),
             _ => Some(self.query.clone()).filter(|names| !names.is_empty()),
         };
-        let detail = SourceDetail { has_sources: self.sources != Some(false), has_summary: self.summary == Some(true) };
+        let detail = SourceDetail {
+            has_sources: self.sources != Some(false),
+            has_summary: self.summary == Some(true),
+            most_silent: self.most_silent.unwrap_or(usize::MAX),
+        };
         Edition { queries, detail }
     }
 
