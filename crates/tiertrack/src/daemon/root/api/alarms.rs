@@ -12,6 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Refusal, ScopedViewer};
 use crate::daemon::root::Root;
+use crate::daemon::root::handle::blocking;
 use crate::http::ApiError;
 
 const MOST_CLEARED: usize = 200;
@@ -108,10 +109,11 @@ pub(super) async fn list(
     ScopedViewer(viewer): ScopedViewer,
     Query(page): Query<Page>,
 ) -> Result<Json<AlarmList>, ApiError> {
-    let Some((catalog, scope)) = viewer.scope(&root).await? else {
-        return Ok(Json(root.read(move |state| select(&state.alarm_record(), page.after, |_| true)).await));
+    let (scope, record) = (viewer.scope(&root).await?, root.glance(|state| state.alarm_record()).await);
+    // An outage makes ten thousand, and every open page asks each second. So reports must not wait for this.
+    let Some((catalog, scope)) = scope else {
+        return Ok(Json(blocking(move || select(&record, page.after, |_| true)).await));
     };
-    let record = root.glance(|state| state.alarm_record()).await;
     let own = move || {
         let depots = HashSet::<&str>::from_iter(scope.depots().iter().map(|&id| &*catalog.depots[id as usize].name));
         // The reasons for a depot's other alarms may name any of its sensors.
