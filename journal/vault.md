@@ -68,4 +68,9 @@ A calm rehearsal of Coldway, passed through the real shipper, wrote 10.3 objects
 
 In [the national run](where-the-time-goes.md), with MinIO, the vault was whole throughout. A state of 34 to 71 MB went about every 70 s. The longest wait for new coverage around 16 of them was 0.21 to 0.51 s, against 0.20 to 0.45 s elsewhere, so shipping made no pause. That was before a state [called for a comparison](vouching.md#states-that-are-saved).
 
-**The guide's bound on writes was wrong.** It said 26 million a month at any size, from the 100 ms that routine reports share. The national run made 41 to 46 a second, or 110 million. The likely cause is that what cannot wait goes 20 ms apart, and a large fleet nearly always has some. It has not been traced.
+**The guide's bound on writes was wrong.** It said 26 million a month at any size, from the 100 ms that routine reports share. The national run made 41 to 46 a second, or 110 million. What cannot wait goes 20 ms apart, and a large fleet nearly always has some.
+
+**It was not moves alone.** We logged why each write was made in 30 calm seconds of 12 national hubs on one machine. Of 266, 137 were hurried: 91 for a hub's list of the depots that it hears, 26 for verdicts on alarms, 5 for standby links, and only 15 for moves.
+At 100 hubs those would be about 35 a second. Nobody waits for the first three kinds, nor for the count of a link's acknowledgements, so they now go with the next write, at most 100 ms later. An alarm is raised that much later.
+
+We did not cap hurried writes by a bucket. It would bound the bill, but be empty in just the recoveries that need it.
