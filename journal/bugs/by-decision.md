@@ -9,6 +9,7 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 - [A depot said that nobody had an excursion that the control room had](depot-says-that-nobody-has-an-excursion.md)
 - [An edit of a rule gave an all-clear, if the depot's log was ahead](edit-clears-the-siren-of-a-log-that-is-ahead.md)
 - [A healthy depot said that it was cut off](healthy-depot-said-it-was-cut-off.md)
+- [A depot's own list missed late readings that were offered](a-depots-list-missed-offered-readings.md)
 - [A late all clear replaced the siren's retained message](late-all-clear-at-the-broker.md)
 - [A late all clear silenced a siren's webhook](late-all-clear-at-the-webhook.md)
 - [A mass thaw hung a large depot](mass-thaw-hung-a-depot.md)

@@ -73,9 +73,14 @@ struct Progress {
 }
 
 /// Tells one log's readings from another's. A mark would not do, since news of the catalog is logged at the first log time that is not sealed,
-/// which the list may have passed.
-fn readings_digest(tip: &Tip) -> u64 {
-    xxh3_64(&postcard::to_stdvec(&(tip.readings(), &tip.last, &tip.facts.late)).expect("a tip can be serialised"))
+/// which the list may have passed. So are readings that are offered. The tip shows no more late ones at a log time that has some, so the
+/// records of that time are counted while it is the last with readings.
+fn readings_digest(log: &dyn Log, tip: &Tip) -> u64 {
+    let in_order = tip.last.iter().flatten().map(|it| it.logged_at).max();
+    let late = tip.facts.late.values().max().filter(|&&late| Some(late) >= in_order);
+    let records = late.and_then(|&late| Some(log.tip_at(late).ok()?.mark.count));
+    let readings = (tip.readings(), &tip.last, &tip.facts.late, records);
+    xxh3_64(&postcard::to_stdvec(&readings).expect("a tip can be serialised"))
 }
 
 pub struct LocalExcursions {
@@ -214,7 +219,7 @@ impl LocalExcursions {
         let is_on_line = |&(time, digest): &(Time, u64)| {
             let is_filled = last_gap.max(to - 2 * LOOK_BACK) < progress.began_after;
             (last_gap <= time && !is_filled && progress.broke_at == floor.logged_at)
-                && log.tip_at(time).is_ok_and(|tip| readings_digest(&tip) == digest)
+                && log.tip_at(time).is_ok_and(|tip| readings_digest(log, &tip) == digest)
         };
         self.comparing.note_changes(depot, to);
         let mut follower = match (self.follower.take(), progress.place.filter(is_on_line)) {
@@ -238,7 +243,7 @@ impl LocalExcursions {
         }
         let (time, rules) = (follower.time(), follower.rules());
         let tip = log.tip_at(time)?;
-        let digest = readings_digest(&tip);
+        let digest = readings_digest(log, &tip);
         let has_more = time < to || follower.has_newcomers();
         for news in News::of(events) {
             let event = *news.first();
