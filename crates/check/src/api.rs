@@ -33,6 +33,8 @@ pub struct Source {
     /// Not in the contract: it has yet to cover some new query's past.
     #[serde(default)]
     pub looking_back: bool,
+    #[serde(default)]
+    pub owed: Option<(Ms, Ms)>,
     /// An earlier release has none.
     #[serde(default)]
     pub stale_after: Option<Ms>,

@@ -82,6 +82,9 @@ pub struct Listing {
     at: Ms,
     /// By depot, its `covered_to` before the list was asked for, and after it had come.
     covered: Vec<(Option<Ms>, Option<Ms>)>,
+    /// The depots that showed `owed` before it was asked for.
+    #[serde(default)]
+    owed: BTreeMap<usize, (Ms, Ms)>,
     changed: Vec<Listed>,
     gone: HashSet<String>,
 }
@@ -89,6 +92,11 @@ pub struct Listing {
 impl Listing {
     pub fn new(at: Ms, covered: Vec<(Option<Ms>, Option<Ms>)>) -> Listing {
         Listing { at, covered, ..Listing::default() }
+    }
+
+    #[must_use]
+    pub fn owing(self, owed: BTreeMap<usize, (Ms, Ms)>) -> Listing {
+        Listing { owed, ..self }
     }
 }
 
@@ -198,7 +206,8 @@ impl Excursions {
             shown.retain(|&id, _| !listing.gone.contains(id));
             shown.extend(listing.changed.iter().filter(|it| it.depot == *name).map(|it| (it.id.as_str(), it)));
             let covered @ (before, _) = listing.covered[depot];
-            for flaw in flaws(&Vec::from_iter(shown.values().copied()), runs, covered, history) {
+            let owed = listing.owed.get(&depot).copied().filter(|_| place + 1 < self.listings.len());
+            for flaw in flaws(&Vec::from_iter(shown.values().copied()), runs, (covered, owed), history) {
                 found.add(Kind::Excursion, listing.at, || format!("at {name}, covered to {covered:?}: {flaw}"));
             }
             if place + 1 == self.listings.len() {
@@ -241,8 +250,16 @@ impl Excursions {
     }
 }
 
+/// How far a depot was covered, and the outage that it owed. Only a run that began and ended in that may be missing.
+type Standing = (Covered, Option<(Ms, Ms)>);
+
 /// What is wrong with one depot's part of one list.
-fn flaws(list: &[&Listed], runs: &BTreeMap<(&str, &str), Runs>, covered: Covered, history: &History) -> Vec<String> {
+fn flaws(
+    list: &[&Listed],
+    runs: &BTreeMap<(&str, &str), Runs>,
+    (covered, owed): Standing,
+    history: &History,
+) -> Vec<String> {
     let mut by_key = BTreeMap::from_iter(runs.keys().map(|&key| (key, Vec::new())));
     let mut flaws = Vec::new();
     for &listed in list {
@@ -255,14 +272,19 @@ fn flaws(list: &[&Listed], runs: &BTreeMap<(&str, &str), Runs>, covered: Covered
         }
     }
     for (key, own) in by_key {
-        let verdicts = runs[&key].during(covered).map(|(runs, covered)| flaw(&own, runs, covered, history));
+        let verdicts = runs[&key].during(covered).map(|(runs, covered)| flaw(&own, runs, (covered, owed), history));
         flaws.extend(verdicts.collect::<Option<Vec<_>>>().and_then(|mut all| Some(format!("{key:?}: {}", all.pop()?))));
     }
     flaws
 }
 
 /// The first difference between one sensor's excursions under one rule, and its runs.
-fn flaw(list: &[&Listed], runs: &BTreeMap<Ms, runs::Run>, covered: Covered, history: &History) -> Option<String> {
+fn flaw(
+    list: &[&Listed],
+    runs: &BTreeMap<Ms, runs::Run>,
+    (covered, owed): Standing,
+    history: &History,
+) -> Option<String> {
     let ((before, after), mut starts) = (covered, HashSet::new());
     for listed in list {
         match runs.get(&listed.start).filter(|run| Some(run.possible_at) <= after) {
@@ -275,7 +297,9 @@ fn flaw(list: &[&Listed], runs: &BTreeMap<Ms, runs::Run>, covered: Covered, hist
     let is_due = |run: &runs::Run| {
         Some(run.confirmed_at) <= before && !run.is_optional && run.disproved_at.is_none_or(|at| Some(at) > after)
     };
-    let missing = runs.iter().find(|(start, run)| is_due(run) && !starts.contains(start));
+    let missing = runs
+        .iter()
+        .find(|(start, run)| is_due(run) && !owed.is_some_and(|it| run.lies_within(it)) && !starts.contains(start));
     missing.map(|(start, _)| format!("the run from {start} is not listed"))
 }
 

@@ -101,6 +101,8 @@ pub struct Source {
     pub silent: Vec<(u32, Option<Ms>)>,
     pub reset_at: Option<Ms>,
     pub lost: Vec<LostRange>,
+    #[serde(default)]
+    pub owed: Option<(Ms, Ms)>,
     pub archived_to: Option<Ms>,
     /// As in the API's source.
     pub copied_to: Option<Option<Ms>>,

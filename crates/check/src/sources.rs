@@ -16,6 +16,8 @@ use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER, WORST_TIME_ERROR, epochs, lo
 const MAY_BE_STALE_AFTER: Ms = 6000;
 /// A sensor is silent too if its newest reading was this old when it came, beyond what its period allows.
 const BEHIND_AFTER: Ms = 300_000;
+/// A depot may owe history only after it has been away for longer than this.
+const LONG_OUTAGE: Ms = 120_000;
 /// A sensor that logged this near to `covered_to` must not be listed as silent.
 const NOT_SILENT_WITHIN: Ms = 3000;
 
@@ -121,6 +123,10 @@ impl Case<'_> {
         }
         if seen.source.covered_to > Some(seen.until + WORST_TIME_ERROR) {
             found.add(Kind::Clock, seen.from, || format!("{} is far in the future: {:?}", self.name, seen.source));
+        }
+        if seen.source.owed.is_some_and(|(from, to)| to - from <= LONG_OUTAGE || Some(to) > seen.source.covered_to) {
+            found
+                .add(Kind::Coverage, seen.from, || format!("{} owes for no long outage: {:?}", self.name, seen.source));
         }
         if seen.source.stale {
             self.check_stale(seen, found);
@@ -300,6 +306,9 @@ impl Case<'_> {
         let (source, all) = (&closing.sources[self.depot], self.history.readings());
         if source.step != self.fleet.corrections.len() {
             found.add(Kind::Progress, closing.moment, || format!("{} lacks the last fleet: {source:?}", self.name));
+        }
+        if source.owed.is_some() {
+            found.add(Kind::Progress, closing.moment, || format!("{} never pays what it owes: {source:?}", self.name));
         }
         if self.history.readings_to(source.covered_to) < all || source.pending > 0 {
             found.add(Kind::CountLate, closing.moment, || {

@@ -283,7 +283,7 @@ fn number_source(source: &api::Source, fleet: &Fleet) -> Option<(usize, Source)>
         name => Some(fleet.hub(name.as_ref()?)? as u32),
     };
     (source.stale_after.unwrap_or(STALE_AFTER) == fleet.depots[depot].stale_after).then_some(())?;
-    let api::Source { covered_to, readings, pending, stale, reset_at, archived_to, copied_to, .. } = *source;
+    let api::Source { covered_to, readings, pending, stale, reset_at, owed, archived_to, copied_to, .. } = *source;
     Some((
         depot,
         Source {
@@ -296,6 +296,7 @@ fn number_source(source: &api::Source, fleet: &Fleet) -> Option<(usize, Source)>
             silent,
             reset_at,
             lost: source.lost.clone(),
+            owed,
             archived_to,
             copied_to,
         },

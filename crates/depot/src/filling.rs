@@ -107,6 +107,11 @@ impl Filler {
         let copied_from = session.cursor.time.saturating_sub(session.tuning().surely_copied().as_millis());
         let (Session { evaluator, owed, numbering, cursor, .. }, slice) = (session, self.pace.slice);
         let (layout, Filling { filled, lacks_before, .. }) = (&numbering.layout, owed.filling);
+        // A portion has all of the log, which an owed window must not.
+        if layout.first_to_fill(filled).is_some_and(|it| cursor.debt.reaches(it.born())) {
+            owed.is_ready = true;
+            return Ok(());
+        }
         let kept = self.pass.take().filter(|pass| pass.serves(evaluator, layout, filled));
         let pass =
             kept.map_or_else(|| FillPass::next(log, evaluator, layout, (filled, lacks_before)), |it| Ok(Some(it)))?;

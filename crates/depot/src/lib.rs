@@ -6,6 +6,7 @@
 mod amend;
 mod archive;
 mod authorship;
+mod deferring;
 mod drill_down;
 pub mod fetch;
 mod filling;
@@ -13,6 +14,7 @@ mod for_gateways;
 mod former_profiles;
 mod from_copy;
 mod full_disk;
+mod head_start;
 mod hearing;
 mod held;
 mod holes;
@@ -32,6 +34,7 @@ mod opening;
 mod owed_rechecks;
 mod pace;
 mod parents;
+mod paying;
 mod pending;
 mod read_ahead;
 mod rebase;
@@ -199,6 +202,8 @@ pub struct Depot<L> {
     convert_totals: ConvertTotals,
     looking_back: LookingBack,
     filler: filling::Filler,
+    payer: paying::Payer,
+    folding: head_start::Folding,
     rejections: RejectionLog,
     late_senders: only_late::LateSenders,
     unnoted: Unnoted,
@@ -285,6 +290,8 @@ impl<L: Log> Depot<L> {
             convert_totals: std::convert::identity,
             looking_back: LookingBack::new(config.look_back),
             filler: filling::Filler::new(config.look_back),
+            payer: paying::Payer::new(config.look_back),
+            folding: Default::default(),
             rejections: RejectionLog::default(),
             late_senders: Default::default(),
             unnoted: Unnoted::default(),
@@ -407,6 +414,7 @@ impl<L: Log> Depot<L> {
             self.look_back_if_due(now.mono)
                 .and_then(|()| self.report_if_due(now))
                 .and_then(|()| self.fill_if_due(now.mono))
+                .and_then(|()| self.read_debt_if_due(now.mono))
                 .or_else(|it| self.fetch_if_gone(now.mono, it))
         });
         if let Err(error) = outcome {
@@ -434,6 +442,8 @@ impl<L: Log> Depot<L> {
             tracing::warn!(%error, "cannot note rejected readings in the log");
         }
         self.trim_if_due(now);
+        let pace = Pace::default();
+        let fold_at = if self.fold_if_away(now, pace.slice) { now.mono + pace.rest } else { Mono::NEVER };
         let config = self.digest();
         self.parents.leeway = self.leeway();
         let dial_at = self.parents.tend(now.mono, config, &mut self.out);
@@ -441,13 +451,15 @@ impl<L: Log> Depot<L> {
         let work_at = |session: &Session| session.drill_down.is_busy().then_some(now.mono).or(session.due_at(now.mono));
         let report_at = self.session.as_ref().and_then(|session| {
             let own = work_at(session).filter(|_| !self.looking_back.holds_report(session)).or(session.piece_due_at());
-            own.into_iter().chain(self.looking_back.due_at(session)).chain(self.filler.due_at(session)).min()
+            let reading = [self.looking_back.due_at(session), self.filler.due_at(session), self.payer.due_at(session)];
+            own.into_iter().chain(reading.into_iter().flatten()).min()
         });
         self.out.finish(
             dial_at
                 .min(fetch_at)
                 .min(offer_at)
                 .min(supply_at)
+                .min(fold_at)
                 .min(report_at.unwrap_or(Mono::NEVER))
                 .max(now.mono + Duration::from_millis(1)),
         )

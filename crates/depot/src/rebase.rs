@@ -228,6 +228,8 @@ impl<L: Log> Depot<L> {
         self.snapshots.follow_new_line(&self.log);
         self.looking_back.abandon();
         self.filler.abandon();
+        self.payer.abandon();
+        self.folding = Default::default();
         (self.dead_end, self.has_logged_heard) = (None, false);
         self.begin_offering(promised);
     }

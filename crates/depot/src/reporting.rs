@@ -72,8 +72,9 @@ impl<L: Log> Depot<L> {
         let is_timely = self.parents.clock(conn).is_some_and(|(_, is_timely)| is_timely);
         let clock_error = self.clock.wall_error(now, is_timely, from.clock_error);
         session.lead = self.clock.lead(now);
+        let history = (self.payer.payment(&self.log, session)?, self.folding.take());
         let report = session.report(
-            now.mono,
+            (now.mono, history),
             (&self.log, self.looking_back.so_far(), patience),
             &self.archiver,
             (to, limit),

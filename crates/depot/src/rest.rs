@@ -84,6 +84,7 @@ impl<L: Log> Depot<L> {
     fn is_in_the_middle(&self, session: &Session) -> bool {
         let cursor = &session.cursor;
         cursor.reads_the_past()
+            || self.payer.has_news(session)
             || cursor.ending.is_some()
             || self.has_a_recheck_to_report()
             // Nobody waits for word of a change that has left its sensors as they were.

@@ -1,7 +1,7 @@
 //! A depot's reports, from one welcome until the next.
 //!
-//! A backlog is folded, not replayed: twenty minutes of readings cost one report of open values and one entry per ended
-//! window. A much longer one goes up in steps, each waiting for the hub, so that nobody's memory grows with the outage.
+//! An outage is folded, not replayed: it costs one report of the present, and [its history is owed](super::deferring). One that cannot
+//! be owed goes up in steps, each waiting for the hub, so that nobody's memory grows with the outage.
 
 mod amending;
 
@@ -15,17 +15,21 @@ use tiertrack_query::{
 };
 
 use super::archive::Archiver;
+use super::deferring::{Deferral, is_withheld};
 use super::drill_down::DrillDown;
 use super::filling::Owed;
+use super::head_start::{HeadStart, MOST_AT_A_RETURN};
 use super::hearing::rule_ends_after;
 use super::numbering::Numbering;
 use super::owed_rechecks::{Round, Stride};
+use super::paying::Payment;
 use super::resets::Resets;
 use super::rule_gaps::Patience;
 use super::silence::{freshness, silent};
 use super::upload::{Trickle, Upload};
 use tiertrack_protocol::backlog::{MOST_LATE, MOST_OLD, Quota, is_backlog};
 use tiertrack_protocol::clock::PeerClock;
+use tiertrack_protocol::debt::Grant;
 use tiertrack_protocol::intervals::merge_into;
 use tiertrack_protocol::message::{DepotReport, DepotToHub, HubHeartbeat, Received, Welcome};
 use tiertrack_protocol::rejections::{Reasons, Rejections};
@@ -62,6 +66,10 @@ pub(super) struct Session {
     pub preview: Option<Preview>,
     latest_from: Version,
     pub owed: Owed,
+    /// As in the hub's last heartbeat.
+    may_pay: Option<Grant>,
+    /// Its last report offered a payment.
+    pub has_offered: bool,
     open_cache: OpenCache,
     /// The hub's copies.
     intervals: Intervals<MeasureNo>,
@@ -90,6 +98,8 @@ pub(super) struct Session {
     resets: Resets,
     trickle: Trickle,
     pub has_reported: bool,
+    /// Some report has gone all the way to its present.
+    has_caught_up: bool,
     /// It is catching up or cannot seal its log, so it would be no more current at another hub.
     pub is_held_up: bool,
     pub drill_down: DrillDown,
@@ -129,6 +139,8 @@ impl Session {
             preview: None,
             latest_from: welcome.latest_from,
             owed: Owed::new(cursor.filling, layout, welcome.heartbeat.may_fill),
+            may_pay: welcome.heartbeat.may_pay,
+            has_offered: false,
             open_cache: OpenCache::default(),
             intervals: values.iter().chain(per_depot).map(|(&key, &span)| (key, span)).collect(),
             silent: silent.clone(),
@@ -147,6 +159,7 @@ impl Session {
             staged_through: welcome.staged_through.filter(|&time| time > cursor.time),
             trickle: Trickle::default(),
             has_reported: false,
+            has_caught_up: false,
             is_held_up: welcome.is_staging,
             drill_down: DrillDown::default(),
             numbering,
@@ -167,8 +180,14 @@ impl Session {
     pub fn on_heartbeat(&mut self, mono: Mono, heartbeat: HubHeartbeat) {
         self.hub.hear(heartbeat.clock, mono);
         (self.owed.granted, self.confirmed) = (heartbeat.may_fill, self.confirmed.max(heartbeat.confirmed));
+        self.may_pay = heartbeat.may_pay;
         // A heartbeat that crossed with the report knows nothing of it.
         self.hold = heartbeat.hold || self.untaken.is_some();
+    }
+
+    /// The hub's leave to make the next payment.
+    pub fn grant(&self) -> Option<Grant> {
+        self.may_pay.filter(|&grant| self.cursor.paying().is_some_and(|it| it.is_granted(grant)))
     }
 
     /// Call with each report. Returns it, unless it is a backlog and goes in pieces.
@@ -290,23 +309,35 @@ impl Session {
 
     /// Takes a step further towards `to`, by about so many entries at `most`.
     fn extend(&mut self, step: &mut Step, log: &dyn Log, to: Time, most: usize) -> io::Result<()> {
-        let (rest, measures) = (self.evaluator.advance(log, to, most, STEP_READINGS)?, &self.numbering.layout.measures);
-        step.gaps.extend(rest.gaps);
-        for (key, span) in rest.entries {
-            merge_into(&mut step.entries, key, measures[key.id as usize].rule, span);
-        }
-        (step.counted, step.newest) = (step.counted + rest.counted, step.newest.max(rest.newest));
-        step.excursions.extend(rest.excursions);
+        step.append(self.evaluator.advance(log, to, most, STEP_READINGS)?, &self.numbering.layout);
         Ok(())
     }
 
-    /// What is to be reported of the evaluator's events since `old`, and of looking back.
+    /// Takes a whole outage in one step, unless that is too large to keep in memory.
+    fn leap(&mut self, log: &dyn Log, to: Time, head_start: Option<HeadStart>) -> io::Result<Step> {
+        let mut step = Step::default();
+        if let Some(head_start) = head_start.filter(|it| (self.evaluator.time()..to).contains(&it.from())) {
+            self.extend(&mut step, log, head_start.from(), MOST_AT_A_RETURN)?;
+            if let Some((evaluator, rest)) = head_start.taken_by(&self.evaluator, log, to) {
+                self.evaluator = evaluator;
+                step.append(rest, &self.numbering.layout);
+            }
+        }
+        while self.evaluator.time() < to && step.len() < MOST_AT_A_RETURN {
+            let room = MOST_AT_A_RETURN - step.len();
+            self.extend(&mut step, log, to, room)?;
+        }
+        step.drop_repeated_extremes();
+        Ok(step)
+    }
+
+    /// What is to be reported of the runs that are `paid`, of the evaluator's events since `old`, and of looking back.
     fn events(
         &mut self,
         log: &dyn Log,
         (old, facts): (Cursor, &Facts),
         look_back: Option<&LookBack>,
-        mut own: Vec<ExcursionEvent>,
+        (paid, mut own): (Vec<ExcursionEvent>, Vec<ExcursionEvent>),
         unexplained: &[ExcursionEvent],
     ) -> io::Result<Vec<ExcursionEvent>> {
         let (layout, mut found) = (&self.numbering.layout, std::mem::take(&mut self.found));
@@ -365,7 +396,7 @@ impl Session {
         }
         let at_root =
             |event: ExcursionEvent| Some(ExcursionEvent { sensor: self.numbering.at_root(event.sensor)?, ..event });
-        found.append(&mut own);
+        let found = [paid, found, own].concat();
         let mut explained =
             explain(log, (layout, &self.numbering.relabels), (old.time, self.evaluator.time()), &found)?;
         explained.extend(explain_again(log, (layout, &self.numbering.relabels), self.evaluator.time(), unexplained)?);
@@ -376,7 +407,7 @@ impl Session {
     /// Moves towards `to`, but not past `limit`. If that needs a gap which may yet be filled, it stays where it is and returns the gap.
     pub fn report(
         &mut self,
-        mono: Mono,
+        (mono, (mut payment, head_start)): (Mono, (Payment, Option<HeadStart>)),
         (log, look_back, patience): (&dyn Log, Option<&LookBack>, Patience),
         archiver: &Archiver,
         (to, limit): (Time, Time),
@@ -397,7 +428,15 @@ impl Session {
         let most = if is_first_of_many { FIRST_STEP_ENTRIES } else { Quota::of(&layout).step };
         self.evaluator.forget_cut_runs(log, old.fleet);
         let unmoved = patience.may_wait().then(|| (self.evaluator.clone(), self.staged_through));
-        let mut step = self.evaluator.advance(log, to.min(limit), most, STEP_READINGS)?;
+        // A step that ends at the present would begin anew on each link, so not after one has dropped in the middle of it.
+        let may_leap = !self.has_caught_up && self.received.is_none();
+        let deferral =
+            may_leap.then(|| Deferral::of((&layout, self.tuning), &self.evaluator, old, to.min(limit))).flatten();
+        let has_leapt = deferral.is_some();
+        let mut step = match has_leapt {
+            true => self.leap(log, to.min(limit), head_start)?,
+            false => self.evaluator.advance(log, to.min(limit), most, STEP_READINGS)?,
+        };
         // Only a long backlog may keep a depot stale, so the step that would leave a short one takes that too. But not after
         // a link has dropped in the middle of such a step: it ends at the present, so it would begin anew every time.
         let has_more = self.evaluator.time() < to.min(limit);
@@ -434,9 +473,15 @@ impl Session {
             looking_back: self.look_back_for.map(|first| first - 1),
             ..old
         };
+        if let Some(deferral) = deferral {
+            deferral.incur(&self.numbering, (&mut step, time), &mut payment);
+        }
+        step.entries.retain(|&key, _| !is_withheld(&layout, payment.debt, key));
+        payment.make_way_for(log, old, &self.evaluator, &mut step)?;
         let stride = Stride { log, numbering: &self.numbering, facts, old, new };
         let mut settled = stride.settle(&mut self.evaluator, self.rechecking, (&step.gaps, &self.unread))?;
         step.excursions.append(&mut settled.events);
+        settled.last_chances.extend(payment.given_up.iter().map(|it| it.1));
         let awaited = patience.awaits(log, &self.numbering, (old.time, time), &step, &settled.last_chances)?;
         if let Some((gap, unmoved)) = awaited.zip(unmoved) {
             (self.evaluator, self.staged_through) = unmoved;
@@ -447,13 +492,14 @@ impl Session {
             merge_into(&mut entries, key, measures[key.id as usize].rule, span);
         }
         self.cursor = Cursor {
-            unread: settled.unread,
+            unread: settled.unread.giving_up(payment.given_up.iter().map(|it| it.0)),
             clock_error,
             pending: tip.facts.pending.count(),
             released: old.released.max(tip.facts.released),
             fleet,
             rejecting,
             filling: self.owed.filling,
+            debt: payment.debt,
             readings: old.readings.wrapping_add(step.counted),
             newest: old.newest.max(step.newest.unwrap_or(-1)),
             mark: Some(tip.mark),
@@ -470,7 +516,8 @@ impl Session {
 
         let last = self.evaluator.last_extremes(old.fleet, fleet);
         let own = [events, step.excursions, last].concat();
-        let excursions = self.events(log, (old, facts), look_back, own, &patience.unexplained)?;
+        let excursions =
+            self.events(log, (old, facts), look_back, (payment.runs.events, own), &patience.unexplained)?;
         let layout = &self.numbering.layout;
 
         let beat = self.tuning.beat;
@@ -494,6 +541,9 @@ impl Session {
             beats,
             changes,
             entries,
+            paid: payment.entries,
+            paid_events: payment.granted_events.min(excursions.len()) as u32,
+            offer: payment.offer,
             excursions,
             silent,
             loan: self.loan,
@@ -506,9 +556,10 @@ impl Session {
         self.is_backlog = overflows
             || is_backlog(layout, &report, old.time)
             || (is_again && report.entries.len() + report.excursions.len() > MOST_OLD)
-            || ((is_last_step || was_ahead) && report.entries.len() + report.excursions.len() > MOST_LATE);
+            || ((is_last_step || was_ahead || has_leapt) && report.entries.len() + report.excursions.len() > MOST_LATE);
         report.behind = time < to || self.is_backlog;
-        self.untaken = report.behind.then_some(time);
+        self.has_caught_up |= time >= to;
+        (self.untaken, self.has_offered) = (report.behind.then_some(time), report.offer.is_some());
         (self.hold, self.is_held_up, self.has_reported) = (report.behind, report.behind, true);
         if !report.behind {
             self.await_beat(mono);

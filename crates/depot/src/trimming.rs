@@ -116,6 +116,8 @@ impl<L: Log> Depot<L> {
         let expired = reaching.fold(expired.min(log.before(expired)), Time::min);
         let hole = self.hole_to_keep_apart(now).filter(|_| !is_full && !log.is_short_of_room());
         let expired = self.before_pending(hole.map_or(expired, |end| end.min(expired)));
+        let owed_after = cursor.paying().and(cursor.debt.range()).map(|it| it.0);
+        let expired = owed_after.map_or(expired, |after| after.min(expired));
         // A query that wants a dead sensor's last readings must then fetch them, so they stay while there is room.
         let evaluator = &match is_full || log.is_short_of_room() {
             true => evaluator.without_long_silent(log, cursor.fleet, expired, self.longest_for)?,

@@ -12,6 +12,7 @@ mod archive;
 mod chores;
 mod cohort;
 mod copy;
+mod debts;
 mod depots;
 mod enrolment;
 mod fetch;
@@ -150,6 +151,7 @@ pub struct Hub {
     backlogs: cohort::backlog_pace::BacklogPacer,
     bulk: uplink::bulk::Bulk,
     past: past::PastPacer,
+    debts: debts::DebtPacer,
     allowances: Allowances,
     subtotals: cohort::subtotals::Subtotals,
     schedule: Schedule,
@@ -207,6 +209,7 @@ impl Hub {
             backlogs: Default::default(),
             bulk: Default::default(),
             past: past::PastPacer::default(),
+            debts: debts::DebtPacer::default(),
             allowances: Allowances::default(),
             subtotals: Default::default(),
             schedule: Schedule::default(),

@@ -77,6 +77,11 @@ pub struct Source {
     /// It is still reading its log for a new rule or `for` query. The excursions under such a rule are listed once it has.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub looking_back: bool,
+    /// The first and last log time of outages whose history is still to come. Each row that may lack some says so in its `coverage`, and the
+    /// list of excursions in `lacking`.
+    #[serde(default)]
+    #[schema(value_type = Option<Vec<i64>>)]
+    pub owed: Option<(i64, i64)>,
     /// Left out for a token that sees only some of its sensors.
     #[serde(default = "withheld", skip_serializing_if = "is_withheld")]
     pub readings: u64,

@@ -64,7 +64,7 @@ pub fn late_entries<'a>(
     })
 }
 
-/// The same for excursions, as a number of entries.
+/// The same for excursions, as a number of entries. A hub has made room for those that pay a debt.
 pub fn late_excursions(report: &DepotReport, (since, by): (Time, Duration)) -> usize {
     let is_late = |event: &&ExcursionEvent| match event.stage {
         Stage::Ended(end) | Stage::Cut(end) => end < since - by,
@@ -72,7 +72,7 @@ pub fn late_excursions(report: &DepotReport, (since, by): (Time, Duration)) -> u
         Stage::Explained { to, .. } | Stage::ExplainedAtMost { to, .. } => to < since - by,
         _ => false,
     };
-    EXCURSION_WEIGHT * report.excursions.iter().filter(is_late).count()
+    EXCURSION_WEIGHT * report.excursions.iter().filter(is_late).count().saturating_sub(report.paid_events as usize)
 }
 
 /// Whether the report that follows a cursor at `since` is a backlog, whatever came before it. Windows and excursions that

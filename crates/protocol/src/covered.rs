@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Feed, Filled, Measure, Rule, Time, Version};
 
 use crate::Cursor;
+use crate::debt::Debt;
 
 /// These fields of a [`Cursor`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +16,8 @@ pub struct Covered {
     pub filled: Filled,
     /// [`LeftOut::from`].
     pub left_out: Option<Version>,
+    #[serde(default)]
+    pub debt: Debt,
 }
 
 /// A query over `latest` has no place for sensors that were retired before it, and an epoch can take a cursor back to when those worked. So
@@ -57,8 +60,8 @@ impl Covered {
 
 impl Cursor {
     pub fn covered(self) -> Covered {
-        let Cursor { time, version, looking_back, filling, left_out, .. } = self;
-        Covered { time, version, looking_back, filled: filling.filled, left_out: left_out.map(|it| it.from) }
+        let Cursor { time, version, looking_back, filling, left_out, debt, .. } = self;
+        Covered { time, version, looking_back, filled: filling.filled, left_out: left_out.map(|it| it.from), debt }
     }
 
     /// What a later cursor with this `fleet` has.
@@ -69,6 +72,16 @@ impl Cursor {
     /// Whether it has yet to look back for something, or to fill it in.
     pub fn reads_the_past(self) -> bool {
         self.looking_back.is_some() || self.filling.is_owed
+    }
+
+    /// The outage that its depot is paying for, if any.
+    pub fn paying(self) -> Option<crate::debt::Outage> {
+        self.debt.payable(self.broke_at)
+    }
+
+    /// A run that reaches into these times may be missing from the list, or be there in part.
+    pub fn lacks_runs(self) -> Option<(Time, Time)> {
+        self.unread.giving_up(self.debt.runs(0)).times()
     }
 
     /// It covers the rules, and the queries that have a `for`, of this version of the catalog.

@@ -10,6 +10,7 @@ use compact_str::{CompactString, ToCompactString};
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Departure, Mark, RuleTerms, SensorNo, Time, Version};
 
+use crate::debt::Debt;
 use crate::rejections::Reasons;
 use crate::time::Duration;
 use crate::timing::{FRESHNESS_STEP, LEAST_FRESHNESS, SENSOR_QUIET};
@@ -79,6 +80,9 @@ pub struct Cursor {
     pub left_out: Option<LeftOut>,
     #[serde(default)]
     pub unread: UnreadRuns,
+    /// The windows and excursions that do not yet hold all that it covers.
+    #[serde(default)]
+    pub debt: Debt,
 }
 
 impl Default for Cursor {
@@ -113,6 +117,7 @@ impl Cursor {
         is_restored: false,
         left_out: None,
         unread: UnreadRuns::NONE,
+        debt: Debt::NONE,
     };
 
     pub fn mark(self) -> Mark {
@@ -122,14 +127,15 @@ impl Cursor {
     /// Where counting starts afresh, if nobody can work out the values at this cursor. It keeps the mark, so that the log before it
     /// is known if it turns up.
     pub fn after_break(self) -> Cursor {
-        let time = self.time + 1;
+        let (time, mut debt) = (self.time + 1, self.debt);
         Cursor {
             time,
             // It is a millisecond past what that log reported.
             log: LogId::UNKNOWN,
             broke_at: Some(time),
             reset_at: self.covered_to(),
-            unread: self.unread.all_given_up(),
+            unread: self.unread.all_given_up().giving_up(debt.give_up_runs(|_| true)),
+            debt,
             copied_to: self.copied_to.map(|to| if to == self.time { time } else { to }),
             ..self
         }
@@ -173,6 +179,7 @@ impl Cursor {
             && self.looking_back.is_none_or(|to| (earlier.looked_back()..self.version).contains(&to))
             && self.filling.filled >= earlier.filling.filled
             && self.filling.filled.born <= self.version
+            && self.debt.can_follow(earlier.debt, (earlier.time, self.time))
             && self.fleet >= earlier.fleet
             && self.released >= earlier.released
             // Only a liar gets a count near the top. It then wraps, so that the true depot can carry on.

@@ -21,6 +21,7 @@ pub mod clock;
 pub mod covered;
 pub mod credit;
 pub mod cursor;
+pub mod debt;
 pub mod depot_config;
 pub mod enrolment;
 pub mod fetch;

@@ -167,6 +167,12 @@ pub struct DepotReport {
     pub changes: Changes<MeasureNo>,
     /// Exact additions to ended windows since the last cursor.
     pub entries: Spans<MeasureNo>,
+    /// Those that incur or pay its [debt](crate::debt). They are for tumbling windows alone, as `entries` of an owed window are for sliding ones.
+    pub paid: Spans<MeasureNo>,
+    /// Up to so many of its events pay that too.
+    pub paid_events: u32,
+    /// The depot is ready to pay more, if it is given leave. This is how many runs would be next.
+    pub offer: Option<u32>,
     /// What has happened since the last cursor.
     pub excursions: Vec<ExcursionEvent>,
     pub silent: Vec<(SensorNo, Option<Silence>)>,
@@ -313,6 +319,7 @@ pub struct HubHeartbeat {
     pub no_root: bool,
     /// How much of a new query's past the depot may send. It says nothing of other queries.
     pub may_fill: tiertrack_query::Filled,
+    pub may_pay: Option<crate::debt::Grant>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

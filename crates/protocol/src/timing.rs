@@ -119,7 +119,9 @@ impl Tuning {
 pub const MINUTE: Duration = secs(60);
 /// The contract's too: a depot that is further behind than this may be left to catch up out of spare budget.
 pub const LONG_BACKLOG: Duration = hours(1);
-/// One entry that is later than that may go in a small depot's ordinary report this often: four times as often as Coldway's windows end.
+/// And a depot that has been away for longer than this may report the present first, and owe the rest.
+pub const LONG_OUTAGE: Duration = secs(120);
+/// One entry that is over an hour late may go in a small depot's ordinary report this often: four times as often as Coldway's windows end.
 pub const OLD_ENTRY_EVERY: Duration = millis(500);
 /// How long a depot's link should take to carry a piece of a backlog. A hub answers a frame that is still arriving as often.
 pub const PIECE_TAKES: Duration = millis(500);

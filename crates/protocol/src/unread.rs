@@ -42,6 +42,12 @@ impl UnreadRuns {
         UnreadRuns { owed: None, given_up: self.times() }
     }
 
+    /// With runs in these times that will never be told.
+    #[must_use]
+    pub fn giving_up(self, times: impl IntoIterator<Item = (Time, Time)>) -> UnreadRuns {
+        UnreadRuns { given_up: times.into_iter().chain(self.given_up).reduce(hull), ..self }
+    }
+
     pub fn is_possible(self) -> bool {
         let mut ranges = self.owed.map(|it| it.times).into_iter().chain(self.given_up);
         ranges.all(|(from, to)| [0, from, to, END_OF_TIME].is_sorted())

@@ -6,6 +6,7 @@
 //! No group's row may rest on another's reading, since a token may see only one. So where a relabel has taken a sensor from one group to
 //! another, each of its numbers has a predicate that is [apart from](Predicate::apart_from) those of other groups.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::fast::RandomState;
@@ -86,7 +87,8 @@ impl<'a> Compiler<'a> {
 
     /// The layout of one of the catalog's depots.
     pub fn layout(&mut self, id: DepotId) -> Layout {
-        let (Layout { version, fleet, branches, measures, predicates, .. }, catalog) = (self.scan(id), self.catalog);
+        let (Layout { version, fleet, branches, measures, predicates, sliding, .. }, catalog) =
+            (self.scan(id), self.catalog);
         let (depot, classes) = (&catalog.depots[id as usize], self.matcher.classes());
         let monitors = self.rules.monitors(id, classes);
         let layout = Layout {
@@ -95,6 +97,7 @@ impl<'a> Compiler<'a> {
             branches,
             measures,
             predicates,
+            sliding,
             site: self.sites.site(id, classes, &monitors),
             monitors,
             mappings: catalog.mappings_of(depot),
@@ -115,13 +118,14 @@ impl<'a> Compiler<'a> {
     }
 
     fn blank(&self) -> Layout {
-        Layout { fleet: self.catalog.fleet_version, branches: self.catalog.branches.clone(), ..Layout::default() }
+        let (fleet, branches) = (self.catalog.fleet_version, self.catalog.branches.clone());
+        Layout { fleet, branches, sliding: Some(BTreeSet::new()), ..Layout::default() }
     }
 
     fn scan(&mut self, depot: DepotId) -> Layout {
         let (mut measures, mut version) = (Vec::<Measure>::with_capacity(self.queries.len()), 0);
         let (mut twins, mut used) = (HashMap::with_capacity(self.queries.len()), IndexSet::<_, RandomState>::default());
-        let (mut sources, members) = (self.queries.iter(), &mut self.members);
+        let (mut sources, members, mut sliding) = (self.queries.iter(), &mut self.members, BTreeSet::new());
         let (catalog, entry) = (self.catalog, &*self.catalog.depots[depot as usize]);
         let (relabels, mut apart) =
             (std::cell::LazyCell::new(|| catalog.relabels_at(depot)), IndexSet::<_, RandomState>::default());
@@ -163,6 +167,7 @@ impl<'a> Compiler<'a> {
                 measure.tightest = measure.tightest.min(query.allowance);
                 measure.feeds.push(Feed { cell: Cell { query: *id, group: cell[0].group }, born: query.born });
                 version = query.born.max(version);
+                sliding.extend(query.over.and(Some(*id)));
             }
         });
         self.members.clear();
@@ -173,7 +178,7 @@ impl<'a> Compiler<'a> {
             None => plain(number).clone(),
         };
         let predicates: Vec<Predicate> = used.iter().map(predicate).collect();
-        Layout { version, measures, predicates, ..self.blank() }
+        Layout { version, measures, predicates, sliding: Some(sliding), ..self.blank() }
     }
 }
 

@@ -29,8 +29,8 @@ impl Layout {
         )
     }
 
-    /// Everything but the measures, the branches and the two versions. The first part is the bulk, and does not depend on when the
-    /// fleet was changed.
+    /// Everything but the measures and which of them slide, the branches and the two versions.
+    /// The first part is the bulk, and does not depend on when the fleet was changed.
     pub(crate) fn head(&self) -> (impl Serialize, impl Serialize) {
         let Layout {
             version: _,
@@ -48,6 +48,7 @@ impl Layout {
             stale_after,
             site,
             history,
+            sliding: _,
         } = self;
         ((mappings, sensors, lineage, monitors), (stays, ended, revived, stale_after, site, history))
     }

@@ -4,7 +4,7 @@
 //! and labels for ever, and each part says from which version it applies. A sensor that is relabelled, moved or brought
 //! back is therefore a new sensor with the old name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -93,9 +93,22 @@ pub struct Layout {
     pub site: Site,
     #[serde(default)]
     pub history: crate::SiteHistory,
+    /// Those of its measures' queries that slide, unless an earlier release stored it. The digest leaves it out, since it follows from their ids.
+    #[serde(default)]
+    pub sliding: Option<BTreeSet<QueryId>>,
 }
 
 impl Layout {
+    /// Whether a cell is a pane of a sliding row, or is not known not to be.
+    pub fn may_slide(&self, cell: Cell) -> bool {
+        self.sliding.as_ref().is_none_or(|sliding| sliding.contains(&cell.query))
+    }
+
+    /// When a window of one of its measures ends.
+    pub fn end_of(&self, key: Key<MeasureNo>) -> Option<Time> {
+        Some(self.measures.get(key.id as usize)?.rule.every?.end_of(key.window?))
+    }
+
     pub(crate) fn new(
         sensors: crate::Shared<Vec<Sensor>>,
         measures: Vec<Measure>,

@@ -195,7 +195,7 @@ impl Recipe {
 }
 
 impl Measure {
-    pub(crate) fn born(&self) -> Version {
+    pub fn born(&self) -> Version {
         self.feeds.first().map_or(0, |feed| feed.born)
     }
 

@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use crate::{Catalog, DepotId, Layout, Logged, Numbered, Sensor, SensorNo, Version};
 
 /// By number, the stay of each sensor that has been relabelled.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Relabels(Arc<[Option<Arc<[SensorNo]>>]>);
 
 impl Layout {

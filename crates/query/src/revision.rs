@@ -75,8 +75,8 @@ impl<'a> Reviser<'a> {
         let head = if may_have_head { OutlineHead::of(&added) } else { old.head };
         let has_head = head != old.head;
         if !has_head {
-            let Layout { fleet, branches, measures, predicates, .. } = added;
-            added = Layout { fleet, branches, measures, predicates, ..Layout::default() };
+            let Layout { fleet, branches, measures, predicates, sliding, .. } = added;
+            added = Layout { fleet, branches, measures, predicates, sliding, ..Layout::default() };
         }
         let loses_any = !self.deleted.is_empty() && old.cells().any(|cell| self.deleted.contains(&cell.query));
         if added.measures.is_empty() && !loses_any && (head, added.fleet) == (old.head, old.fleet) {
@@ -166,6 +166,8 @@ impl Layout {
         let Amendment { mut added, has_head, has_labels, has_history, tightest } = amendment;
         let mut old = self.clone();
         let mut measures = std::mem::take(&mut old.measures);
+        let sliding = old.sliding.take().zip(added.sliding.take());
+        let sliding = sliding.map(|(old, new)| old.into_iter().filter(|it| !deleted.contains(it)).chain(new).collect());
         if has_head {
             (added.sensors, added.lineage) = (old.sensors, old.lineage);
             if !has_history {
@@ -206,7 +208,7 @@ impl Layout {
             }
         }
         let predicates = predicates.into_iter().cloned().collect();
-        Some(Layout { measures, predicates, ..added })
+        Some(Layout { measures, predicates, sliding, ..added })
     }
 }
 

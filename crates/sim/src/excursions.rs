@@ -14,6 +14,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use tiertrack_protocol::Cursor;
 use tiertrack_protocol::unread::UnreadRuns;
 use tiertrack_query::{DepotId, Millis, RuleId, RuleTerms, Time, Version};
 use tiertrack_root::State;
@@ -75,6 +76,9 @@ struct Trail {
     is_looking_back: bool,
     /// What its cursor says that it has read without a part of its log.
     unread: UnreadRuns,
+    /// The times of the runs that it owes after an outage, and of those that it has given up with its log.
+    owed: Vec<(Time, Time)>,
+    forgone: Vec<(Time, Time)>,
     /// Where the rule begins and ends in this depot's log.
     since: Option<Time>,
     until: Option<Time>,
@@ -85,8 +89,8 @@ struct Trail {
     listings: Vec<(Listing, Option<Checked>)>,
 }
 
-/// How many readings a stay had, whether it was over, and how far its log was excused.
-type Checked = (usize, bool, Option<Unread>);
+/// How many readings a stay had, whether it was over, how far its log was excused, and which runs were owed.
+type Checked = (usize, bool, Option<Unread>, Vec<(Time, Time)>);
 
 #[derive(Clone)]
 struct Ruling {
@@ -127,10 +131,13 @@ pub struct Excursions {
     /// By depot, what it was last checked at.
     checked_at: Vec<Option<(Time, Version, bool)>>,
     changes: u64,
+    /// The most that have been missing at once, since they were owed.
+    most_owed: u64,
     /// By depot, as of the last edit before it heard of its retirement, if it has.
     reached: Vec<Reached>,
-    /// By depot: how many were checked in full, how many of those were cut, how many need not be listed, and how many were of readings out of order.
-    tallies: Vec<[u64; 4]>,
+    /// By depot: how many were checked in full, how many of those were cut, how many need not be listed, how many were of readings out of order,
+    /// and how many are owed.
+    tallies: Vec<[u64; 5]>,
     pub gaps: Gaps,
 }
 
@@ -267,20 +274,21 @@ impl Excursions {
         ["excursions_checked", "excursions_cut", "excursions_excused", "excursions_out_of_order"]
             .into_iter()
             .zip((0..).map(total))
+            .chain([("excursions_owed", self.most_owed)])
     }
 
     pub fn check(&mut self, state: &State, scene: &Scene) -> Result<()> {
         let (record, depots) = (state.excursions(), scene.truths.len());
         let has_changed = std::mem::replace(&mut self.changes, record.changes()) != record.changes();
         self.checked_at.resize(depots, None);
-        self.tallies.resize(depots, [0; 4]);
+        self.tallies.resize(depots, [0; 5]);
         for depot in 0..depots {
             let cursor = state.cursor(depot as DepotId);
             let at = Some((cursor.time, cursor.looked_back(), scene.released >> depot & 1 == 1));
             if std::mem::replace(&mut self.checked_at[depot], at) == at && !has_changed && !scene.is_at_rest {
                 continue;
             }
-            self.tallies[depot] = [0; 4];
+            self.tallies[depot] = [0; 5];
             let mut listed = vec![Listing::new(); self.rulings.len()];
             for (id, excursion) in record.newest_first(None, false).filter(|(id, _)| id.depot as usize == depot) {
                 let of_rule = listed.get_mut(id.rule as usize).context("an excursion is of no rule")?;
@@ -311,6 +319,7 @@ impl Excursions {
                     format!("d{depot}, {:?} from {:?} to {:?}", ruling.rule.text(), ruling.since, ruling.until)
                 })?;
             }
+            self.most_owed = self.most_owed.max(self.tallies[depot][4]);
         }
         Ok(())
     }
@@ -318,6 +327,26 @@ impl Excursions {
 
 /// By stay and start.
 type Twins = BTreeMap<(usize, Time), Vec<Shown>>;
+
+impl Trail {
+    /// Runs are given up only while the source shows their times, which it may only for want of log.
+    fn note_owed(&mut self, cursor: Cursor, born: Version) {
+        let is_shown = |it: &(Time, Time)| cursor.unread.given_up.is_some_and(|all| all.0 <= it.0 && it.1 <= all.1);
+        let owed = Vec::from_iter(cursor.debt.runs(born).filter(|_| self.until.is_none()));
+        let earlier = std::mem::replace(&mut self.owed, owed);
+        self.forgone
+            .extend(earlier.into_iter().filter(|it| is_shown(it) && !self.owed.iter().any(|own| own.0 == it.0)));
+    }
+
+    fn excused(&self) -> Vec<(Time, Time)> {
+        [&self.owed[..], &self.forgone].concat()
+    }
+}
+
+/// Whether a run lies wholly within some times that are owed.
+fn is_owed(owed: &[(Time, Time)], start: Time, end: Option<Time>) -> bool {
+    end.is_some_and(|end| owed.iter().any(|it| it.0 < start && end <= it.1))
+}
 
 impl Ruling {
     /// Makes this the depot in hand, and takes its word for where the rule has ended, if that is where it may.

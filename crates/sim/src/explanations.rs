@@ -161,7 +161,11 @@ impl World {
                 truth.breaks.is_empty() && truth.events.trimmed_to.is_none() && truth.events.damage.is_empty();
             let is_in_force = state.catalog().rules.get(id.rule).is_some_and(|rule| rule.is_in_force());
             if has_whole_log && is_in_force && entry.sensors.iter().all(|it| it.profiles.is_empty()) {
-                ensure!(until == due, "an excursion is explained wrongly: {id:?} until {until:?}, not {due:?}");
+                let lacked_log = || truth.reports().iter().any(|it| it.cursor.time == truth.covered_to && it.lacks_log);
+                ensure!(
+                    until == due || until < due && lacked_log(),
+                    "an excursion is explained wrongly: {id:?} until {until:?}, not {due:?}"
+                );
             }
         }
         Ok(())

@@ -72,6 +72,7 @@ pub struct Oracle {
     pub slow_sensors_not_silent: u64,
     pub rows_checked: u64,
     pub rows_held: u64,
+    pub snapshots_with_debts: u64,
     pub rows_superseded: u64,
     pub gaps: Gaps,
 }
@@ -97,6 +98,7 @@ impl Oracle {
             slow_sensors_not_silent: 0,
             rows_checked: 0,
             rows_held: 0,
+            snapshots_with_debts: 0,
             rows_superseded: 0,
             gaps: Gaps::new(),
             at_roots: roster.clone(),
@@ -208,6 +210,7 @@ impl Oracle {
             self.rows_held += held as u64;
             self.rows_superseded += answer.rows.iter().filter(|row| row.superseded).count() as u64;
         }
+        self.snapshots_with_debts += u64::from(answers.sources.iter().any(|it| it.owed.is_some()));
         self.check_excursions(now, state, false)
     }
 

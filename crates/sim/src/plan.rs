@@ -135,6 +135,7 @@ impl Plan {
             predict: rng.u32(0..4) > 0,
             split: if seed % 4 == 3 { Split::Even } else { Split::Adaptive },
             lend_percent: pick(rng, &[0, 25, 25, 50]),
+            owes_readily: seed / 8 % 4 == 1,
             ..Tuning::default()
         };
         rng.u64(..); // A setting that is gone drew this. Seeds named in tests and the journal keep their worlds.

@@ -234,6 +234,8 @@ impl Watch {
                 let oldest = self
                     .running
                     .keys()
+                    // The roots cannot know how old the readings are that a depot owes.
+                    .filter(|key| scene.sources[key.1].owed.is_none_or(|(_, to)| self.question.window(key.2).end > to))
                     .map(|key| key.2)
                     .filter(|&window| scene.is_complete && window > current - (10_000 * every).min(400 * DAY));
                 let first = oldest.fold(before(before(current)), Time::min).max(answer.since.unwrap_or(0));

@@ -28,7 +28,9 @@ const CURSORS_WITHOUT_NOTE: usize = 2;
 
 /// So many seeds must between them meet each of these outcomes, and those of [`super::corrections`].
 const ENOUGH_SEEDS: u64 = 300;
-const OUTCOMES: [&str; 10] = [
+const OUTCOMES: [&str; 12] = [
+    "snapshots_with_debts",
+    "excursions_owed",
     "excursions_imported",
     "alarms_cleared",
     "vaults_loaded",
@@ -158,13 +160,18 @@ pub fn come_to_rest(world: &mut World) -> Result<()> {
 
 /// Lets time pass until `check` has no complaint. Fails with its last, if that takes too long.
 ///
-/// A backlog has no deadline, but must keep half of the limit in use. So the time starts again whenever one does, and gets further than ever.
+/// A backlog or a debt has no deadline, but must keep half of the limit in use. So the time starts again whenever one does, and gets further than ever.
 pub fn wait_for(world: &mut World, check: impl Fn(&mut World) -> Result<()>) -> Result<()> {
     let (mut began_at, mut throttled_at) = (world.now, world.now);
     let mut staged = vec![0; world.control.state.catalog().depots.len()];
+    let debts =
+        |world: &World, depots| Vec::from_iter((0..depots as u32).map(|it| world.control.state.cursor(it).debt));
     loop {
-        let throttled = world.throttled_snapshots;
+        let (throttled, owed) = (world.throttled_snapshots, debts(world, staged.len()));
         world.run_for(4000)?;
+        if owed != debts(world, staged.len()) && world.ingress.excuses_backlog(world.now) {
+            (began_at, throttled_at) = (world.now, world.now);
+        }
         // Until the time has stepped, true readings may be pending. A siren sounds for those, and the roots list none.
         let is_held_up = world.throttled_snapshots > throttled || world.timekeeping.owes_a_step();
         throttled_at = if is_held_up { world.now } else { throttled_at };
@@ -192,6 +199,9 @@ fn check_rest(world: &mut World) -> Result<()> {
     for source in &answers.sources {
         ensure!(source.hub == source.home, "a depot has not gone home: {source:?}");
         ensure!(!source.looking_back, "it never ends looking back: {source:?}");
+        // Owed log that is lost is a hole.
+        let has_lost_it = source.hole.is_some() || source.broke_at > source.owed.map(|it| it.0);
+        ensure!(source.owed.is_none() || has_lost_it, "it never pays what it owes: {source:?}");
     }
     world.check_survivors_count()?;
     world.check_damage_is_shown()?;
@@ -232,6 +242,7 @@ fn count(world: &mut World) -> Counts {
         ("readings_pending", oracle.ledger.ever_pending() as u64),
         ("readings_left_pending", oracle.ledger.pending().len() as u64),
         ("ranges_lost", total(|truth| truth.lost.len())),
+        ("snapshots_with_debts", oracle.snapshots_with_debts),
         ("breaks", total(|truth| truth.breaks.len())),
         ("takeovers", total(|truth| truth.takeovers)),
         ("rows_superseded", oracle.rows_superseded),

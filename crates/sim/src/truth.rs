@@ -46,6 +46,8 @@ pub struct Report {
     pub at: Instant,
     pub vouches: bool,
     pub disk: usize,
+    /// That disk had a gap, as one has that is being rebuilt.
+    pub lacks_log: bool,
 }
 
 /// What has happened at the depot. A restore of the roots undoes none of it.

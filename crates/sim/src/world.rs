@@ -11,7 +11,7 @@ use tiertrack_protocol::message::{DepotReport, DepotToHub, HubToRoot};
 use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::{Effect, Effects};
-use tiertrack_query::{Catalog, Millis};
+use tiertrack_query::{Catalog, Log, Millis};
 use tiertrack_root::{Command, Outcome};
 use tiertrack_store::{Health, Reply, RequestId};
 
@@ -558,7 +558,8 @@ impl World {
         // And none, if a sensor passes for active there only by a reading from before the depot's start.
         let vouches = !report.behind || report.confirmed > Mono::ZERO;
         let (from, at) = (report.records.as_ref().map(|it| it.after), now - short.max(0));
-        self.oracle.truths[depot].reported(Report { cursor, from, at, vouches, disk: site.disk_number });
+        let (disk, lacks_log) = (site.disk_number, !process.log().gaps().is_empty());
+        self.oracle.truths[depot].reported(Report { cursor, from, at, vouches, disk, lacks_log });
         Ok(())
     }
 

@@ -77,6 +77,10 @@ impl Run {
         self.points.iter().chain(&self.end).filter(|it| it.is_late).map(|it| it.logged_at).max()
     }
 
+    pub fn lies_within(&self, (from, to): (Ms, Ms)) -> bool {
+        from < self.points[0].time && self.end.is_some_and(|end| end.time <= to)
+    }
+
     fn extremes(&self) -> (f64, f64) {
         self.points.iter().fold((f64::MAX, f64::MIN), |(min, max), it| (min.min(it.value), max.max(it.value)))
     }

@@ -174,6 +174,7 @@ fn source(fleet: &Fleet, sent: &Sent, depot: usize, second: Ms) -> Source {
     Source {
         fleet: 0,
         looking_back: false,
+        owed: None,
         depot: fleet.depots[depot].name.clone(),
         hub: Some(fleet.hubs[fleet.depots[depot].home].clone()),
         covered_to: Some(to),

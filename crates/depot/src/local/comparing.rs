@@ -18,6 +18,7 @@ use tiertrack_query::{ExcursionEvent, Layout, Log, SensorNo, Stage, Time};
 use super::record::{MOST_KEPT, Record, RootsList};
 use crate::Depot;
 use crate::hearing::rule_ends_after;
+use crate::paying::gap_since;
 
 /// Time for a report to reach the roots. It doubles with each comparison that follows on another, up to 16 s.
 const FIRST_WAIT: Duration = Duration::from_secs(1);
@@ -154,11 +155,12 @@ impl Comparing {
 }
 
 impl<L: Log> Depot<L> {
-    /// Whether a cursor is on this log, and is past every change of rules or sensors that the depot knows of.
+    /// Whether a cursor is on this log, is past every change of rules or sensors that the depot knows of, and owes no run that the log has.
     fn has_told_all_by(&self, cursor: Cursor) -> bool {
         let layout = &self.numbering.layout;
         layout.monitors.iter().all(|it| it.terms.born <= cursor.looked_back())
             && rule_ends_after(cursor, layout).next().is_none()
+            && cursor.debt.outages().all(|it| it.owed_runs().is_none() || gap_since(&self.log, it).is_some())
             && cursor.fleet >= layout.fleet
             && self.log.tip_at(cursor.time).is_ok_and(|tip| tip.mark == cursor.mark())
     }

@@ -12,7 +12,7 @@
 
 use std::ops::RangeInclusive;
 
-use tiertrack_query::{Cell, DepotId, ExcursionEvent, Fold, Key, Layout, MeasureNo, Span, Spans, Time, Version};
+use tiertrack_query::{Cell, DepotId, ExcursionEvent, Fold, Key, Layout, MeasureNo, Span, Spans, Time};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::backlog_pace::Waiting;
@@ -20,6 +20,7 @@ use super::member::Member;
 use crate::Hub;
 use crate::depots::index::MemberIndex;
 use crate::indexed::ALL_TIME;
+use tiertrack_protocol::Cursor;
 use tiertrack_protocol::backlog::Items;
 use tiertrack_protocol::message::{BacklogId, HubToRoot, Received};
 use tiertrack_protocol::retention::oldest_kept;
@@ -72,7 +73,7 @@ impl Backlog {
 /// Of the forgotten windows, each measure's greatest is passed on. If any is past a limit by itself, that one is.
 pub(super) fn rows_of<'a>(
     layout: &'a Layout,
-    (version, through): (Version, Time),
+    Cursor { version, time: through, debt, .. }: Cursor,
     entries: &'a [(Key<MeasureNo>, Span)],
     today: Time,
 ) -> impl Iterator<Item = (Key<Cell>, Span)> + Clone + 'a {
@@ -84,7 +85,9 @@ pub(super) fn rows_of<'a>(
         let greatest = forgotten.iter().max_by_key(|(_, span)| span.low).filter(|_| measure.rule.fold != Fold::Mean);
         let feeds = measure.feeds.iter().filter(move |feed| feed.born <= version);
         feeds.flat_map(move |feed| {
-            greatest.into_iter().chain(kept).map(|&(key, span)| (Key { id: feed.cell, window: key.window }, span))
+            let is_due = move |it: &&(_, _)| debt.of_entry(layout, it.0).is_none() || layout.may_slide(feed.cell);
+            let due = greatest.into_iter().chain(kept).filter(is_due);
+            due.map(|&(key, span)| (Key { id: feed.cell, window: key.window }, span))
         })
     })
 }
@@ -201,7 +204,7 @@ mod tests {
     use super::*;
     use tiertrack_protocol::fixtures::{NOW, layout};
     use tiertrack_protocol::message::{DepotReport, Place};
-    use tiertrack_protocol::{Cursor, DepotConfig, Horizon, Tuning};
+    use tiertrack_protocol::{DepotConfig, Horizon, Tuning};
 
     /// What a hub stages for a sensor that has read in each of the last `windows`, under `twins` queries.
     fn staged(twins: usize, windows: i64, today: Time) -> Box<Backlog> {

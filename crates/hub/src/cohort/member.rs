@@ -315,7 +315,7 @@ impl Member {
             return Err("its backlog does not fit its layout");
         }
         ahead.absorb(report, tuning, horizon, clock)?;
-        let rows = rows_of(&layout, (cursor.version, cursor.time), &items.entries, today);
+        let rows = rows_of(&layout, cursor, &items.entries, today);
         let most = most_staged(layout.measures.iter().map(|measure| measure.feeds.len()).sum());
         if rows.clone().count() > most || items.events.len() > MOST_STAGED {
             return Err("its backlog is too large");
@@ -389,10 +389,13 @@ impl Member {
     }
 
     /// Takes all of a report, or none of it.
-    fn absorb(&mut self, report: DepotReport, tuning: Tuning, horizon: Horizon, clock: Mono) -> Result<(), Fault> {
+    fn absorb(&mut self, mut report: DepotReport, tuning: Tuning, horizon: Horizon, clock: Mono) -> Result<(), Fault> {
         let layout = self.config.layout.clone();
         if !report.cursor.can_follow(self.cursor) {
             return Err("its cursor does not follow its last");
+        }
+        if layout.sliding.is_none() && (report.cursor.debt.last().is_some() || !report.paid.is_empty()) {
+            return Err("it has a debt, and its layout does not say which rows that may be of");
         }
         if !horizon.admits(report.cursor) {
             return Err("its readings or its log are too far ahead of the root's clock");
@@ -401,7 +404,11 @@ impl Member {
             return Err("it will not hold");
         }
         if !report.changes.iter().all(|&(key, span)| self.is_sane(key, span.unwrap_or_default()))
-            || !report.entries.iter().all(|(&key, &span)| self.is_entry(key, span, report.cursor, horizon))
+            || !report
+                .entries
+                .iter()
+                .chain(&report.paid)
+                .all(|(&key, &span)| self.is_entry(key, span, report.cursor, horizon))
             || !are_sane_events(&report.excursions, report.cursor, layout.sensors.len())
             || !are_sane_losses(&report.lost, report.cursor)
             || !are_sane_boot_ends(&report.boot_ends, report.cursor)
@@ -423,7 +430,11 @@ impl Member {
         }
 
         let mut entries = Spans::new();
-        for (key, rule, span) in by_cell(&layout, report.cursor.covered(), report.entries) {
+        let (debt, cells) = (report.cursor.debt, |spans: Spans<_>| by_cell(&layout, report.cursor.covered(), spans));
+        let owed = report.entries.extract_if(.., |&key, _| debt.of_entry(&layout, key).is_some()).collect();
+        let of_owed = cells(owed).filter(|it| layout.may_slide(it.0.id));
+        let paid = cells(report.paid).filter(|it| !layout.may_slide(it.0.id));
+        for (key, rule, span) in cells(report.entries).chain(of_owed).chain(paid) {
             merge_into(&mut entries, key, rule, span);
         }
         if !entries.is_empty()

@@ -9,6 +9,7 @@ use crate::Hub;
 use tiertrack_protocol::backlog::{MOST_LATE, MOST_OLD, Quota};
 use tiertrack_protocol::message::DepotReport;
 use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::validate::Fault;
 
 /// A made-up event can take as many bytes as this many ordinary entries.
 const EVENT_WEIGHT: usize = 8;
@@ -27,9 +28,21 @@ fn routine(layout: &Layout, quota: Quota) -> usize {
 }
 
 impl Hub {
-    /// Charges a member for a report, unless that would overdraw its account. Returns whether it did.
-    pub(super) fn charge(&mut self, depot: DepotId, report: &DepotReport) -> bool {
-        let weight = report.entries.len() + EVENT_WEIGHT * report.excursions.len();
+    /// Charges a member for a report, unless that would overdraw its account. Returns whether it did. A payment that has a grant is free. One
+    /// that has none cannot be staged, so it must fit.
+    pub(super) fn charge(&mut self, depot: DepotId, report: &mut DepotReport, is_whole: bool) -> Result<bool, Fault> {
+        let layout = self.members.get(&depot).map(|member| &member.config().layout);
+        let is_granted = layout.is_some_and(|layout| self.debts.hear(self.clock, depot, layout, report));
+        let paid = if is_granted { 0 } else { report.paid.len() };
+        report.paid_events *= u32::from(is_granted);
+        let events = report.excursions.len().saturating_sub(report.paid_events as usize);
+        if is_whole && self.withdraw(depot, report, paid + report.entries.len() + EVENT_WEIGHT * events) {
+            return Ok(true);
+        }
+        self.withdraw(depot, report, paid).then_some(false).ok_or("it pays what it has no leave to")
+    }
+
+    fn withdraw(&mut self, depot: DepotId, report: &DepotReport, weight: usize) -> bool {
         let Some(member) = self.members.get(&depot).filter(|_| weight > 0) else { return true };
         let quota = Quota::of(&member.config().layout);
         let (routine, now) = (routine(&member.config().layout, quota), self.horizon().0);

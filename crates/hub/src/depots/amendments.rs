@@ -92,8 +92,9 @@ impl Hub {
         for renumbering in unanswered.iter().flat_map(|it| &it.renumbering) {
             self.chores.counts.rewritten += 1;
             report.changes = renumbering.apply(&report.changes);
-            report.entries =
-                renumbering.apply(&Vec::from_iter(std::mem::take(&mut report.entries))).into_iter().collect();
+            for spans in [&mut report.entries, &mut report.paid] {
+                *spans = renumbering.apply(&Vec::from_iter(std::mem::take(spans))).into_iter().collect();
+            }
         }
         Ok(())
     }

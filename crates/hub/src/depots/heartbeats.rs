@@ -8,6 +8,7 @@ use crate::Hub;
 use crate::cohort::member::Member;
 use crate::indexed::ALL_TIME;
 use tiertrack_protocol::Conn;
+use tiertrack_protocol::debt::Grant;
 use tiertrack_protocol::message::{HubHeartbeat, HubToDepot};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{CLOCK_GRAIN, GIVE_UP, LONG_BACKLOG, LONGEST_WAIT_FOR_SPARE};
@@ -27,6 +28,7 @@ struct News {
     hold: bool,
     no_root: bool,
     may_fill: Filled,
+    may_pay: Option<Grant>,
 }
 
 impl Heartbeats {
@@ -61,7 +63,8 @@ impl Hub {
         reviewed.extend(&changed);
         // The next review must see them too.
         changed.into_iter().for_each(|conn| self.links.modify(conn, |_| ()));
-        reviewed.extend(self.grant_past().into_iter().flat_map(|depot| self.conns_of(depot)));
+        let granted = [self.grant_past(), self.grant_payments()].concat();
+        reviewed.extend(granted.into_iter().flat_map(|depot| self.conns_of(depot)));
         let has_news = |link: &DepotLink| link.heartbeats.is_owed || link.heartbeats.told != self.news(link);
         reviewed.retain(|conn| self.links.get(conn).is_some_and(|link| link.stage() != Stage::New && has_news(link)));
         for conn in reviewed {
@@ -89,6 +92,7 @@ impl Hub {
             hold: news.hold,
             no_root: news.no_root,
             may_fill: news.may_fill,
+            may_pay: news.may_pay,
         }
     }
 
@@ -105,6 +109,7 @@ impl Hub {
         News {
             hold,
             may_fill: owing.map_or(Filled::NONE, |depot| self.past.grant_of(depot)),
+            may_pay: link.depot().and_then(|depot| self.debts.grant_of(depot)),
             no_root: self.has_no_root()
                 || link.stage() == Stage::Unknown
                 || Some(self.clock) < link.heartbeats.stranded_until,
@@ -121,6 +126,15 @@ impl Hub {
         self.past.earn(self.clock, self.share, self.has_spare_budget());
         self.past.grant(owing);
         depots
+    }
+
+    /// Returns the members whose grants may have changed.
+    fn grant_payments(&mut self) -> Vec<DepotId> {
+        if !self.debts.is_due(self.clock, self.tuning.beat) {
+            return Vec::new();
+        }
+        self.debts.keep_only(|depot| self.members.get(&depot).is_some());
+        self.debts.grant(self.clock, self.tuning.beat, |wanted| self.bulk.take(wanted))
     }
 
     /// Whether a member has over an hour of its log to report.

@@ -18,7 +18,8 @@ impl Hub {
         self.bring_up_to_date(conn, &mut report)?;
         self.fill_in_archival(conn, &mut report.cursor);
         let pieces = self.links[&conn].depot().and_then(|depot| self.take_pieces(depot));
-        let is_overdrawn = pieces.is_none() && self.links[&conn].depot().is_some_and(|it| !self.charge(it, &report));
+        let charged = self.links[&conn].depot().map(|depot| self.charge(depot, &mut report, pieces.is_none()));
+        let is_overdrawn = charged.transpose()? == Some(false) && pieces.is_none();
         let pieces = if is_overdrawn { Some(Items::take_from(&mut report)) } else { pieces };
         let (today, time) = (self.uplink.heartbeat().map_or(0, |it| it.today), report.cursor.time);
         let is_holding = report.behind;

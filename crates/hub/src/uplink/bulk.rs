@@ -39,6 +39,14 @@ impl Bulk {
         self.balance -= bytes as i64;
     }
 
+    /// Spends as many of the bytes that are `wanted` as are in hand, and returns how many. The root is asked for the rest.
+    pub fn take(&mut self, wanted: u64) -> u64 {
+        let taken = self.available(0).min(wanted);
+        self.spend(taken);
+        self.available(wanted - taken);
+        taken
+    }
+
     /// Takes the total from a heartbeat on the active `link`. Credit and asks end with their link.
     pub fn hear(&mut self, link: Option<Conn>, granted: u64) {
         if link != self.link {

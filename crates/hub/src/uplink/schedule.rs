@@ -171,7 +171,7 @@ impl Hub {
             let beats = if is_routine { beat - self.schedule.reported } else { 0 };
             if let Some(report) = self.compose(beats.try_into().unwrap_or(u32::MAX)) {
                 let message = HubToRoot::Report(report.clone());
-                self.uplink.send(&message, &mut self.out);
+                self.debts.note_report(self.uplink.send(&message, &mut self.out));
                 self.note_excursions();
                 self.take_as_sent(&report);
                 self.schedule.spoke = beat;

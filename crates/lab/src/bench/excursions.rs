@@ -19,7 +19,7 @@ use super::clock::now;
 use super::plan::{Plan, Variant};
 use super::watcher::Watcher;
 use tiertrack_check::Ms;
-use tiertrack_check::api::Frame;
+use tiertrack_check::api::{Frame, Source};
 use tiertrack_check::excursions::{Excursions, Listed, Listing, Rule};
 use tiertrack_check::fleet::Fleet;
 use tiertrack_check::questions::Definition;
@@ -176,7 +176,9 @@ impl Lister {
             list.extend(page.excursions);
             path = page.next.map(|next| format!("/api/v1/excursions?after={next}"));
         }
-        let covered = before.into_iter().zip(self.coverage(root).await?).collect();
+        let owed = before.iter().enumerate().filter_map(|(depot, it)| Some((depot, it.owed?))).collect();
+        let covered =
+            before.iter().zip(self.coverage(root).await?).map(|(a, b)| (a.covered_to, b.covered_to)).collect();
         let epochs = watcher.epochs.load(SeqCst);
         if std::mem::replace(&mut self.epochs, epochs) != epochs {
             self.record.begin_epoch(now(), self.fleet.depots.len());
@@ -184,7 +186,7 @@ impl Lister {
         let with_notes =
             |count| list.iter().find(|listed| listed.acknowledgements.len() == count).map(|it| it.id.clone());
         let (unanswered, answered) = (with_notes(0), with_notes(1));
-        block_in_place(|| self.record.observe(Listing::new(now(), covered), list));
+        block_in_place(|| self.record.observe(Listing::new(now(), covered).owing(owed), list));
 
         // A note depends only on the excursion, because a request that got no reply may yet take effect. After the second,
         // the first is sent again.
@@ -198,7 +200,7 @@ impl Lister {
         Ok(())
     }
 
-    async fn coverage(&mut self, root: &Api) -> Result<Vec<Option<Ms>>> {
+    async fn coverage(&mut self, root: &Api) -> Result<Vec<Source>> {
         let frame: Frame = loop {
             let only = self.queries.last().map_or_else(String::new, |query| format!("?query={query}"));
             match root.get(&format!("/api/v1/answers{only}")).await {
@@ -206,8 +208,7 @@ impl Lister {
                 json => break serde_json::from_str(&json?)?,
             }
         };
-        let covered: HashMap<_, _> =
-            frame.sources.into_iter().map(|source| (source.depot, source.covered_to)).collect();
-        self.fleet.depots.iter().map(|depot| covered.get(&depot.name).copied().context("a source is missing")).collect()
+        let mut sources: HashMap<_, _> = frame.sources.into_iter().map(|it| (it.depot.clone(), it)).collect();
+        self.fleet.depots.iter().map(|depot| sources.remove(&depot.name).context("a source is missing")).collect()
     }
 }

@@ -33,6 +33,8 @@ const BACKLOG: usize = 256;
 /// How long the last readings may take to be covered, and how long if hubs are throttled.
 const CLOSE_WITHIN: Ms = 10_000;
 pub const CLOSE_THROTTLED_WITHIN: Ms = 60_000;
+/// An excursion that ended in an outage is to page within this long of the return.
+const CLOSE_OWING_WITHIN: Ms = 600_000;
 const HOUR: Ms = 3_600_000;
 
 #[derive(clap::Args, Clone, Copy)]
@@ -234,7 +236,7 @@ impl Watcher {
         json
     }
 
-    /// Waits for the last readings and new queries' past to be covered, and then asks every root for every window of the run.
+    /// Waits for the last readings, new queries' past and what is owed to be covered, and then asks every root for every window of the run.
     /// A log whose time is ahead is covered past the present before its last batch is.
     async fn close(&self, last_logged: &BTreeMap<String, Ms>) {
         let (load_end, waiting_since) = (Some(now()), self.clock.elapsed());
@@ -244,11 +246,14 @@ impl Watcher {
             let frame = self.snapshot(turn, None).await.and_then(|json| serde_json::from_str::<Frame>(&json).ok());
             let covered = frame.is_some_and(|frame| {
                 if frame.throttled.is_some_and(|hubs| !hubs.is_empty()) {
-                    patience = CLOSE_THROTTLED_WITHIN;
+                    patience = patience.max(CLOSE_THROTTLED_WITHIN);
+                }
+                if frame.sources.iter().any(|it| it.owed.is_some()) {
+                    patience = CLOSE_OWING_WITHIN;
                 }
                 leeway = frame.sources.iter().filter_map(|it| it.stale_after).max().map_or(0, |it| it - CLOSE_WITHIN);
                 let is_covered = |it: &Source| it.covered_to >= load_end.max(last_logged.get(&it.depot).copied());
-                frame.sources.iter().all(|it| is_covered(it) && !it.looking_back)
+                frame.sources.iter().all(|it| is_covered(it) && !it.looking_back && it.owed.is_none())
             });
             if covered || self.clock.elapsed() - waiting_since > patience + leeway {
                 break;

@@ -41,7 +41,7 @@ pub(super) fn figures(
         took
     };
     let current = times_until(&away - &quiet, &|it| !it.is_stale && it.age <= CURRENT_WITHIN);
-    let settled = times_until(away.clone(), &|_| true);
+    let settled = times_until(away.clone(), &|it| !it.owes);
     let others = since.iter().filter(|it| it.is_stale && !away.contains(&it.depot) && faults.is_owed(it.depot, it.at));
     [
         ("recovery_median_ms", json!(current.get(current.len() / 2))),

@@ -29,6 +29,7 @@ pub(super) struct Sighting {
     is_waived: bool,
     pub is_stale: bool,
     pub age: Millis,
+    pub owes: bool,
 }
 
 pub struct Tally<'a> {
@@ -75,7 +76,15 @@ impl<'a> Tally<'a> {
             let is_waived = answers.throttled.iter().any(|hub| source.hub == hub || hub == home);
             let age = START + at - source.covered_to.unwrap_or(START);
             let hub = self.fleet.hubs.iter().position(|hub| source.hub == hub);
-            self.sightings.push(Sighting { at, depot, hub, is_waived, is_stale: source.stale, age });
+            self.sightings.push(Sighting {
+                at,
+                depot,
+                hub,
+                is_waived,
+                is_stale: source.stale,
+                age,
+                owes: source.owed.is_some(),
+            });
         }
     }
 

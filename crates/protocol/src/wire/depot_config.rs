@@ -59,6 +59,7 @@ pub(super) fn code(
         mut stale_after,
         mut site,
         mut history,
+        mut sliding,
     } = Layout::clone(&layout);
     coder.digest(context!(Field::Layout, 9), expected, &mut digest);
     coder.int(Field::Layout, &[1], old.layout.version.into(), &mut version);
@@ -78,6 +79,7 @@ pub(super) fn code(
     coder.usually(context!(Field::Layout, 14), &old.layout.branches, &mut branches);
     coder.usually(context!(Field::Layout, 13), &old.layout.revived, &mut revived);
     coder.usually(context!(Field::Layout, 20), &old.layout.stale_after, &mut stale_after);
+    coder.usually(context!(Field::Layout, 21), &old.layout.sliding, &mut sliding);
     let mut listed = Vec::from_iter(stays);
     edited(coder, 5, &Vec::from_iter(old.layout.stays.clone()), &mut listed, plainly);
     stays = listed.into_iter().collect();
@@ -104,6 +106,7 @@ pub(super) fn code(
         stale_after,
         site,
         history,
+        sliding,
     });
     *old = config.get_or_insert_with(|| Arc::new(DepotConfig { digest, layout, tokens, revoked })).clone();
 }

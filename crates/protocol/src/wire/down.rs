@@ -77,7 +77,7 @@ impl Format for HubToDepot {
 
 impl ToDepot {
     fn heartbeat(&mut self, coder: &mut Coder, heartbeat: &mut HubHeartbeat) {
-        let HubHeartbeat { clock, wall_offset, confirmed, hold, no_root, may_fill } = heartbeat;
+        let HubHeartbeat { clock, wall_offset, confirmed, hold, no_root, may_fill, may_pay } = heartbeat;
         self.clock.code(coder, Field::Clock, 0, clock.millis_mut());
         self.confirmed.code_unless_still(coder, Field::Clock, 1, confirmed);
         coder.usually(0, &self.wall_offset, wall_offset);
@@ -85,6 +85,7 @@ impl ToDepot {
         *hold = coder.is(Field::Flag, &[1], *hold);
         *no_root = coder.is(Field::Flag, &[2], *no_root);
         coder.usually(context!(Field::Flag, 2, 1), &tiertrack_query::Filled::NONE, may_fill);
+        coder.usually(context!(Field::Flag, 2, 2), &None, may_pay);
     }
 
     fn amend(&mut self, coder: &mut Coder, Amend { amendment, loan, warrant }: &mut Amend) {

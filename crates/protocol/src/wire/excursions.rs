@@ -65,7 +65,10 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             Stage::Explained { to, until, .. } | Stage::ExplainedAtMost { to, until, .. } => (to, until),
             _ => (0, 0),
         };
-        if matches!(kind, 5..10 | 12 | 14..17) {
+        // A run that was owed is dated at its end.
+        if kind == 5 && coder.is(Field::Flag, &[on(13)], end == *at) {
+            end = *at;
+        } else if matches!(kind, 5..10 | 12 | 14..17) {
             coder.int(Field::Excursion, &of_kind(9), when.into(), &mut end);
         }
         if (8..10).contains(&kind) {

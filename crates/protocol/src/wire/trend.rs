@@ -4,6 +4,7 @@ use tiertrack_query::{Mark, Time};
 
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
+use crate::debt::{Debt, Outage};
 use crate::time::Duration;
 use crate::timing::ARCHIVE_EVERY;
 use crate::{Archival, Cursor, LogId};
@@ -271,10 +272,31 @@ impl Cursors {
         ) {
             coder.plain(&mut cursor.filling);
         }
+        let (has_debt, is_like_peer) = (last.debt.last().is_some(), last.debt.before() == peer.last.debt.before());
+        if coder.is(Field::Cursor, &[context!(u8::MAX - 4, has_debt, is_like_peer)], cursor.debt == last.debt) {
+            cursor.debt = last.debt;
+        } else {
+            spell_debt(coder, (last, peer.last), *time, &mut cursor.debt);
+        }
         let mut rare = (cursor.looking_back, cursor.ending, cursor.clock_error, cursor.is_restored, cursor.left_out);
         let usual = (last.looking_back, last.ending, last.clock_error, false, None);
         coder.usually(context!(Field::Cursor), &usual, &mut rare);
         (cursor.looking_back, cursor.ending, cursor.clock_error, cursor.is_restored, cursor.left_out) = rare;
         coder.int(Field::Cursor, &on(u8::MAX, late.signum()), last.freshness.0.into(), &mut freshness.0);
+    }
+}
+
+/// One that differs from the `last`. A hub's depots pay for their windows in step.
+fn spell_debt(coder: &mut Coder, (last, peer): (Cursor, Cursor), time: Time, new: &mut Debt) {
+    let (debt, outage) = (last.debt, Outage::between(last.time, time, last.version));
+    let likely = [
+        debt.paid_back_to(peer.debt.last().map(|it| it.before)),
+        debt.paid_back_to(None),
+        debt.runs_paid_back_to(None),
+        debt.with(outage),
+        debt.with(outage.with_runs(last.newest)),
+    ];
+    if !coder.one_of(Field::Cursor, &[context!(u8::MAX - 5, debt.last().is_some())], &likely, new) {
+        coder.plain(new);
     }
 }

@@ -118,6 +118,9 @@ impl FromDepot {
             beats,
             changes,
             entries,
+            paid,
+            paid_events,
+            offer,
             excursions: events,
             silent,
             loan,
@@ -138,6 +141,12 @@ impl FromDepot {
 
         self.values.advance(*beats, DEPOT_SLOTS);
         self.values.spans(coder, Purpose::Entry, entries);
+        let has_debt = !paid.is_empty() || *paid_events > 0 || offer.is_some();
+        if coder.is(Field::Flag, &[context!(Field::Serial, 3, cursor.debt.last().is_some())], has_debt) {
+            self.values.spans(coder, Purpose::Entry, paid);
+            coder.usually(context!(Field::Serial, 4), &0, paid_events);
+            coder.usually(context!(Field::Serial, 5), &Some(0), offer);
+        }
         self.values.code(coder, Purpose::Change, changes);
         silences(coder, cursor.time, silent);
         excursions::code(coder, cursor.time, events);

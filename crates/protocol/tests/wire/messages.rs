@@ -9,6 +9,7 @@ use proptest::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tiertrack_protocol::credit::Spacing;
+use tiertrack_protocol::debt::{Debt, Grant, Outage};
 use tiertrack_protocol::message::*;
 use tiertrack_protocol::time::{ClockOffset, Mono};
 use tiertrack_protocol::unread::{OwedRecheck, UnreadRuns};
@@ -109,6 +110,10 @@ fn cursor() -> BoxedStrategy<Cursor> {
             owed: (time % 5 == 2).then(|| OwedRecheck::of(readings as u16, version, (newest, time), time, newest)),
             given_up: (time % 7 == 2).then_some((newest, time)),
         },
+        debt: match time % 4 {
+            1 => Debt::NONE.with(Outage { after: newest, to: time, before: time / 2, runs: (newest, time), version }),
+            _ => Debt::NONE,
+        },
         pending: readings as u32,
         released: version / (1 + version % 3),
     });
@@ -201,6 +206,9 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
                 confirmed: Mono::from_millis(confirmed),
                 beats,
                 changes,
+                paid: if behind { Spans::clone(&entries) } else { Spans::new() },
+                paid_events: beats % 3,
+                offer: beats.checked_sub(2),
                 entries,
                 excursions,
                 lost: Vec::from_iter(cursor.hole),
@@ -336,6 +344,7 @@ pub fn to_depot() -> impl Strategy<Value = Vec<HubToDepot>> {
                 confirmed,
                 hold,
                 no_root,
+                may_pay: no_root.then_some(Grant::Runs { before: confirmed }),
                 may_fill: if hold { Filled::NONE } else { Filled { born: 7, from: confirmed } },
             })
             .boxed();

@@ -8,6 +8,7 @@
 //! keeps the run's extremes, and is brought up to date at every multiple of [`CHECKPOINT`] in log time. So the depot needs
 //! them only since the last of those. Extremes merge by minimum and maximum, and repeating one does no harm.
 
+mod ended;
 mod extent;
 mod follower;
 mod late;
@@ -27,6 +28,8 @@ use std::ops::ControlFlow;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(super) use self::ended::ensure_readable;
+pub use self::ended::{EndedRuns, Told, TrackId, withhold_ended};
 pub use self::extent::{Extent, Withdrawal};
 pub use self::follower::Follower;
 pub use self::late::Unread;
@@ -457,6 +460,11 @@ impl ExcursionFinder {
 
     fn places_in_stay(&self, sensor: SensorNo) -> SmallVec<[usize; 8]> {
         self.relabels.stay(&sensor).iter().flat_map(|&no| self.tracks.places_of(no)).collect()
+    }
+
+    fn track_of(&self, rule: RuleId, sensor: SensorNo) -> Option<&Track> {
+        let mut own = self.places_in_stay(sensor).into_iter().map(|place| &self.tracks[place]);
+        own.find(|it| self.monitors[it.monitor].rule == rule && it.follows(sensor))
     }
 
     fn track_like(&self, monitor: &Monitor, new: &Track) -> Option<&Track> {

@@ -12,6 +12,7 @@ mod latest;
 mod look_back;
 mod lookout;
 mod open_cache;
+mod owed;
 mod passed_on;
 mod plan;
 mod recheck;
@@ -28,16 +29,17 @@ use std::sync::Arc;
 pub use self::chains::STRETCH;
 use self::chains::last_late;
 pub use self::excursions::{
-    CHECKPOINT, Candidate, Events, ExcursionEvent, ExcursionFinder, Extent, Extremes, Follower, FoundRun, News, Placed,
-    Preview, Proof as RunProof, Restatement, RuleTrial, RunEnd, RunFinder, SilentRun, Stage, Standing, Unread,
-    Withdrawal, as_repeatable, explain, explain_again, explained_with, has_mark, lag_of, lasted_to, marked,
-    restated_afresh,
+    CHECKPOINT, Candidate, EndedRuns, Events, ExcursionEvent, ExcursionFinder, Extent, Extremes, Follower, FoundRun,
+    News, Placed, Preview, Proof as RunProof, Restatement, RuleTrial, RunEnd, RunFinder, SilentRun, Stage, Standing,
+    Told, TrackId, Unread, Withdrawal, as_repeatable, explain, explain_again, explained_with, has_mark, lag_of,
+    lasted_to, marked, restated_afresh, withhold_ended,
 };
 pub use self::fill::{FillPass, Portion};
 use self::latest::{Latest, admitted};
 pub use self::look_back::LookBack;
 pub use self::lookout::Lookout;
 pub use self::open_cache::OpenCache;
+pub use self::owed::OwedPass;
 pub use self::plan::MOST_MEMBERS;
 use self::plan::Plan;
 pub use self::recheck::{RECHECKED_AT_ONCE, Recheck};
@@ -76,6 +78,41 @@ pub struct Step {
     pub entries: Spans<MeasureNo>,
     pub excursions: Vec<ExcursionEvent>,
     pub gaps: BTreeSet<Unread>,
+}
+
+impl Step {
+    /// How many entries and events it has.
+    pub fn len(&self) -> usize {
+        self.entries.len() + self.excursions.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Takes in the step that follows it.
+    pub fn append(&mut self, rest: Step, layout: &Layout) {
+        for (key, span) in rest.entries {
+            let fold = layout.measures[key.id as usize].rule.fold;
+            self.entries.entry(key).and_modify(|earlier| *earlier = fold.merge(*earlier, span)).or_insert(span);
+        }
+        (self.counted, self.newest) = (self.counted + rest.counted, self.newest.max(rest.newest));
+        self.excursions.extend(rest.excursions);
+        self.gaps.extend(rest.gaps);
+    }
+
+    /// A step that is made of many has each checkpoint's news of a run. This drops what the run's next event says too.
+    pub fn drop_repeated_extremes(&mut self) {
+        let mut next = std::collections::BTreeMap::new();
+        self.excursions.reverse();
+        self.excursions.retain(|event| {
+            let goes_on = matches!(event.stage, Stage::Continuing | Stage::Ended(_) | Stage::Cut(_));
+            let later = next.insert((event.rule, event.sensor), event.extremes.filter(|_| goes_on)).flatten();
+            event.stage != Stage::Continuing
+                || later.zip(event.extremes).is_none_or(|(later, own)| later.merge(own) != later)
+        });
+        self.excursions.reverse();
+    }
 }
 
 impl Evaluator {

@@ -14,6 +14,7 @@ use crate::state::derived::presence::{Presence, Presences};
 use crate::state::rows::Coverage;
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::{Answer, Answers, Numbers, Row};
+use tiertrack_protocol::debt::out_of_sight;
 
 /// How far [`ReadSnapshot::next_rows`] has got.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,6 +46,8 @@ struct CoverageSummary {
     version: Version,
     fleet: Version,
     filled: Filled,
+    /// The end of the latest outage that is owed.
+    owed_to: Option<Time>,
     depots: u32,
     stale: u32,
     any_released: bool,
@@ -69,6 +72,7 @@ impl CoverageSummary {
         version: Version::MAX,
         fleet: Version::MAX,
         filled: Filled::ALL,
+        owed_to: None,
         depots: 0,
         stale: 0,
         any_released: false,
@@ -82,6 +86,7 @@ impl CoverageSummary {
             version: self.version.min(other.version),
             fleet: self.fleet.min(other.fleet),
             filled: self.filled.min(other.filled),
+            owed_to: self.owed_to.max(other.owed_to),
             depots: self.depots + other.depots,
             stale: self.stale + other.stale,
             any_released: self.any_released | other.any_released,
@@ -186,6 +191,7 @@ impl ReadSnapshot {
             version: depot.cursor.looked_back(),
             fleet: depot.cursor.fleet,
             filled: depot.cursor.filling.filled,
+            owed_to: depot.cursor.debt.last().map(|it| it.to),
             depots: 1,
             stale: self.is_mute(id).into(),
             any_released: false,
@@ -306,10 +312,13 @@ impl<'a> View<'a> {
         let is_held_back = departed.iter().any(holds_it_back) || !newcomers.is_empty();
         summary.depots = summary.depots.saturating_sub((departed.len() + newcomers.len()) as u32);
 
+        let tumbling = key.window.zip(window_end).filter(|_| query.over.is_none()).map(|(start, end)| start..end);
+
         // The rare row that does not simply cover each contributor as far as `sources` says.
         if held.is_some()
             || summary.version < query.born
             || !query.is_filled(summary.filled, key.window)
+            || tumbling.as_ref().is_some_and(|window| Some(out_of_sight(window)) <= summary.owed_to)
             || summary.any_released
             || is_held_back
             || snapshot.left_out.iter().any(|&id| snapshot.is_left_out(id, query))
@@ -327,8 +336,15 @@ impl<'a> View<'a> {
                 let own = own.ok().filter(|_| revived_at.is_none());
                 let is_in = covered.has_query(query.born, query.rule, query.held_for.is_some())
                     && query.is_filled(covered.filled, key.window);
+                let owed = tumbling.clone().and_then(|window| covered.debt.of_window(query.born, window));
+                // A row lacks nothing from a depot until that hears of its first sensor in the row, which may be after the outage.
+                let owed_after = owed.map(|outage| match own.filter(|it| it.added > outage.version) {
+                    Some(it) if covered.version < it.added => covered.time,
+                    Some(it) => snapshot.holds.covered_before(id, it.added).unwrap_or(-1).max(outage.after),
+                    None => outage.after,
+                });
                 let time = match own.filter(|it| it.added > query.born) {
-                    _ if is_in => covered.time,
+                    _ if is_in => owed_after.unwrap_or(covered.time),
                     Some(it) if covered.version < it.added => covered.time,
                     // It has heard of both, and is looking back.
                     Some(it) => snapshot.holds.covered_before(id, it.added).unwrap_or(-1),

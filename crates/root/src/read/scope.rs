@@ -123,7 +123,7 @@ impl State {
     /// The depots whose excursions may be missing or in part, each with the times that those reach into.
     pub fn depots_lacking_runs(&self) -> Vec<(DepotId, (Time, Time))> {
         let depots = 0..self.catalog.depots.len() as DepotId;
-        depots.filter_map(|id| Some((id, self.cursor(id).unread.times()?))).collect()
+        depots.filter_map(|id| Some((id, self.cursor(id).lacks_runs()?))).collect()
     }
 
     pub fn excursions_with_owners(&self) -> Excursions {

@@ -134,6 +134,7 @@ impl Sources {
             log: depot.cursor.log.shown(),
             fleet: depot.cursor.fleet,
             looking_back: depot.cursor.reads_the_past(),
+            owed: depot.cursor.debt.range(),
             readings: self.readings(id),
             stale: self.is_stale(id),
             stale_after: entry.stale_after,

@@ -59,7 +59,8 @@ impl State {
         }
         let has_readings = cursor.pending > 0 || depot.uncounted.is_some_and(|it| it.0 > cursor.time);
         let is_wanted = depot.wanted_at.is_some_and(|at| self.now - at < RELAY_TIMEOUT);
-        let may_have_more = !self.has_heard_of_retirement(id) || cursor.reads_the_past() || is_wanted;
+        let has_past = cursor.reads_the_past() || cursor.paying().is_some();
+        let may_have_more = !self.has_heard_of_retirement(id) || has_past || is_wanted;
         // The root can release the stays of one that has gone.
         let is_releasing = !depot.retirement.is_let_go() && self.last_departure(id) > cursor.released;
         !depot.is_held && (has_readings || (may_have_more && can_resume) || is_releasing)

@@ -17,7 +17,7 @@ use super::derived::index::Terms;
 use super::derived::totals::Totals;
 use crate::State;
 use tiertrack_protocol::message::CohortId;
-use tiertrack_protocol::{Covered, Shared};
+use tiertrack_protocol::{Covered, Cursor, Shared};
 
 /// More rows than a routine report touches.
 const USUAL_EDIT: usize = 3000;
@@ -47,7 +47,7 @@ pub(crate) struct Holds {
     /// How far each depot was covered just before that version.
     coverage: BTreeMap<u64, Shared<Coverage>>,
     /// Each depot's last coverage before it heard of new sensors, oldest first, for as long as any row is held or it
-    /// is looking back.
+    /// is looking back or in debt.
     before_sensors: Shared<BTreeMap<DepotId, Vec<Covered>>>,
     /// How far each depot was covered at each revival of its sensors, by the version of that. No cursor shows that a depot has heard of one.
     #[serde(default)]
@@ -121,6 +121,11 @@ impl Holds {
 /// Whether the middle of `span` is within the query's bound of all of it.
 fn is_provable(query: Terms, span: Option<Span>) -> bool {
     span.is_none_or(|span| span.width() <= query.rule.scale.room(query.allowance, span))
+}
+
+/// Whether rows that are not held may cover less of a depot than its cursor does.
+fn trails_in_some_rows(cursor: Cursor) -> bool {
+    cursor.reads_the_past() || cursor.debt.last().is_some()
 }
 
 pub(crate) fn merge_parts(fold: Fold, a: Option<Span>, b: Option<Span>) -> Option<Span> {
@@ -250,7 +255,7 @@ impl State {
         for key in edit.rescan {
             self.totals.set(key, self.find_extreme(key));
         }
-        edit.cursors.iter().for_each(|(&depot, before)| self.note_coverage(depot, before.time));
+        edit.cursors.iter().for_each(|(&depot, &before)| self.note_coverage(depot, before));
         let (mut held, mut freed) = (false, false);
         let (mut rankings, mut compounds) = (BTreeSet::new(), Vec::new());
         for (&key, &before) in &edit.rows {
@@ -292,7 +297,7 @@ impl State {
         self.edit.rows = edit.rows;
         self.edit.rows.shrink_to(USUAL_EDIT);
         for (&depot, &before) in &edit.cursors {
-            if held || !self.holds.coverage.is_empty() || self.cursor(depot).reads_the_past() {
+            if held || !self.holds.coverage.is_empty() || trails_in_some_rows(self.cursor(depot)) {
                 self.note_new_sensors(depot, before);
             }
         }
@@ -304,7 +309,7 @@ impl State {
         if freed {
             self.holds.retain(|_| true);
         }
-        let is_needed = |&depot: &DepotId| self.depots[depot as usize].reported.cursor.reads_the_past();
+        let is_needed = |&depot: &DepotId| trails_in_some_rows(self.depots[depot as usize].reported.cursor);
         if self.holds.coverage.is_empty() && !self.holds.before_sensors.keys().all(is_needed) {
             self.holds.before_sensors.retain(|depot, _| is_needed(depot));
         }
@@ -397,8 +402,14 @@ impl State {
     }
 
     /// Tells the alarms that a depot's cursor has moved on from `before`.
-    fn note_coverage(&mut self, depot: DepotId, mut before: Time) {
+    fn note_coverage(&mut self, depot: DepotId, Covered { time: mut before, debt, .. }: Covered) {
         let Some(time) = self.cursor(depot).covered_to() else { return };
+        let left = self.cursor(depot).debt;
+        if let Some(((after, _), owed_before)) = debt.range().zip(debt.before()).filter(|_| left != debt) {
+            let is_same_outage = left.range() == debt.range();
+            let paid_to = left.last().filter(|_| is_same_outage).map_or(after, |it| it.before.max(after));
+            self.backlog.cover(paid_to, owed_before, self.version);
+        }
         if before < 0 {
             self.timeline.covered(depot, time);
             before =

@@ -19,7 +19,7 @@ use crate::world::World;
 
 /// Random outages last three hours at most, to keep seeds quick.
 #[test]
-fn a_week_offline_is_caught_up_in_steps_and_counted_exactly() {
+fn a_week_offline_is_caught_up_and_counted_exactly() {
     let every_minute = |seed| Some(Question::random(&mut Rng::with_seed(seed))).filter(|it| it.every == Some(60_000));
     let questions = (1..).filter_map(every_minute).take(4).zip(0..).map(|(it, no)| (format!("q{no}"), it)).collect();
     let plan = Plan { questions, steps: vec![(20_000, Action::Outage { millis: 7 * DAY })], ..calm(1, 2) };

@@ -9,6 +9,7 @@ use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Millis, Reading, Time};
 
 use super::after;
+use super::debts::run_up_debts;
 use super::fixtures::hushed;
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH, HOUR};
@@ -196,7 +197,7 @@ fn a_long_catch_up_waits_for_spare_budget_from_its_start() {
     let mut world = network(plan(3, 8, by_sensor(30_000)), 1);
     let away = Node::Depot(1);
     after(&mut world, Action::SetTemper { depot: 1, temper: Temper::Walk }, 0);
-    after(&mut world, Action::cut(away, None), 0);
+    run_up_debts(&mut world, 1);
     after(&mut world, Action::Outage { millis: 3 * HOUR }, 200_000);
     upload(&mut world, 0, 1..4000, 30_000);
     world.run_for(10_000).unwrap();

@@ -23,7 +23,7 @@ fn a_long_catch_up_is_under_the_old_fleet_until_it_reaches_the_change() {
     let questions = BTreeMap::from_iter(questions.zip(0..).map(|(question, no)| (format!("q{no}"), question)));
     let (mut world, node) = (World::new(Plan { questions, ..calm(1, 1) }, false).unwrap(), Node::Depot(0));
     world.run_for(20_000).unwrap();
-    after(&mut world, Action::cut(node, None), 0);
+    super::debts::run_up_debts(&mut world, 0);
     after(&mut world, Action::Relabel { depot: 0, sensor: 0 }, 1000);
     after(&mut world, Action::Outage { millis: 5 * HOUR }, 0);
     after(&mut world, Action::Mend { node }, 0);

@@ -157,7 +157,7 @@ fn a_report_that_does_not_confirm_in_keeps_no_depot_fresh() {
     let (source, cursor) = (&world.shown.0.sources[0], world.control.state.cursor(0));
     let confirmed_at = |vouches| {
         let mut truth = world.oracle.truths[0].clone();
-        truth.reported(Report { cursor, from: None, at: world.now + 1, vouches, disk: 0 });
+        truth.reported(Report { cursor, from: None, at: world.now + 1, vouches, disk: 0, lacks_log: false });
         assert_eq!(shown(&world, &mut truth, source, cursor), "");
         truth.confirmed_at
     };

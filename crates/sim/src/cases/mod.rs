@@ -24,6 +24,7 @@ mod cuts;
 mod damage;
 mod damaged_twice;
 mod dead_depots;
+mod debts;
 mod defrosts;
 mod depot_clocks;
 mod displacements;

@@ -149,8 +149,7 @@ fn add_a_sliding_row_after(millis: i64) {
 
 /// It hears of the rule's end on a brief link, 50 minutes before it is back for good.
 #[test]
-#[should_panic(expected = "stale with under an hour to report")]
-fn known_issue_a_rules_end_cuts_the_last_step_of_a_long_backlog_in_two() {
+fn a_rules_end_in_a_long_outage_keeps_no_depot_stale() {
     let mut world = running(sums_by_sensor(10_000));
     put_rule(&mut world, 5000);
     play(&mut world, &[(MEND, 10_000), (CUT, 10_000), (Action::Outage { millis: 2 * HOUR }, 40_000)]);
@@ -161,9 +160,14 @@ fn known_issue_a_rules_end_cuts_the_last_step_of_a_long_backlog_in_two() {
         play(&mut world, &[(MEND, 1)]);
     }
     play(&mut world, &[(CUT, 10_000), (Action::Outage { millis: 50 * 60_000 }, 40_000), (MEND, 0)]);
+    let began = loop {
+        demand_promises(&mut world, 100);
+        if now(&world) - source(&mut world).covered_to.unwrap() < HOUR {
+            break world.now;
+        }
+    };
     while source(&mut world).stale {
-        let left = now(&world) - source(&mut world).covered_to.unwrap();
-        assert!(!(60_000..55 * 60_000).contains(&left), "it is stale with under an hour to report: {left}");
+        assert!(world.now - began < 4000, "it is stale for two beats with under an hour to report");
         demand_promises(&mut world, 100);
     }
 }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use tiertrack_query::{Extent, Reading, Time};
 
-use super::Rule;
+use super::{Rule, is_owed};
 use crate::clock::{DAY, Instant};
 use crate::gap::Gap;
 use crate::roster::Sensor;
@@ -54,6 +54,8 @@ pub struct Runs<'a> {
     pub unread: Option<Unread>,
     /// The places of an old image's readings under a number whose retirement had been shown, and had cut its run. They begin another.
     pub resumed: &'a [usize],
+    /// The times within which runs may be missing after an outage.
+    pub owed: &'a [(Time, Time)],
 }
 
 /// No excursion has gone, and each has the reading of its id, or is withdrawn to that.
@@ -181,7 +183,7 @@ impl Runs<'_> {
                 false => self.has_bounds_of(it, run),
             });
             ensure!(
-                is_listed || !self.is_due(run),
+                is_listed || !self.is_due(run) || is_owed(self.owed, first, self.end_of(run)),
                 "a true run is not listed: from {:?} to {last}, among {listed:?} and {twins:?}",
                 readings[run.start]
             );
@@ -361,6 +363,7 @@ mod tests {
             is_over,
             unread: None,
             resumed: &[],
+            owed: &[],
         };
         let verdict = runs.check(&listed, &Listing::new(), &[], (Heirs::default(), &runs));
         verdict.err().map(|error| error.to_string().split(':').next().unwrap().to_owned())

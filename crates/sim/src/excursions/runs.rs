@@ -187,6 +187,7 @@ impl Ruling {
             }
         }
         trail.unread = cursor.unread;
+        trail.note_owed(cursor, self.born);
         trail.is_looking_back = (cursor.looked_back() + 1..=cursor.version).contains(&self.born);
         ensure!(!(trail.is_looking_back && scene.is_at_rest) || *retired, "it never ends looking back");
         self.trails[depot] = trail;

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use tiertrack_query::Time;
 
 use super::disorder::{Heirs, Listing, Runs, Unread};
-use super::{Ruling, Run, Scene, Twins, disorder};
+use super::{Ruling, Run, Scene, Twins, disorder, is_owed};
 use crate::clock::DAY;
 use crate::gap::{Gap, Gaps};
 use crate::roster::Sensor;
@@ -18,7 +18,7 @@ impl Ruling {
         depot: usize,
         (mut listed, twins, heirs): (Listing, &Twins, Heirs),
         scene: &Scene,
-        tally: &mut [u64; 4],
+        tally: &mut [u64; 5],
         gaps: &mut Gaps,
     ) -> Result<()> {
         let (trail, entry) = (&self.trails[depot], &scene.roster.depots[depot]);
@@ -109,7 +109,7 @@ impl Ruling {
         let trail = &mut self.trails[depot];
         trail.listings.resize_with(truth.stays.len(), Default::default);
         let is_promised = trail.heard_at.is_some() && !trail.was_left_out;
-        let mut disordered = Vec::new();
+        let (mut disordered, owed) = (Vec::new(), &trail.excused());
         for (stay, (before, checked)) in truth.stays.iter().zip(&mut trail.listings) {
             let is_its = |&(sensor, start): &(usize, Time)| {
                 entry.first_of_stay(sensor) == stay.first_number
@@ -129,8 +129,8 @@ impl Ruling {
                     || stay.breaks < truth.breaks.len()
                     || scene.released >> depot & 1 == 1
                     || numbers.all(|no| entry.sensors[no].retired_in.is_some_and(|version| version <= fleet));
-                let state = Some((stay.by_time.len(), is_over, unread));
-                if std::mem::replace(checked, state) != state || *before != own || scene.is_at_rest {
+                let state = Some((stay.by_time.len(), is_over, unread, owed.clone()));
+                if std::mem::replace(checked, state.clone()) != state || *before != own || scene.is_at_rest {
                     let is_under_it = |Fact { logged, .. }: &Fact| {
                         self.until.is_none_or(|until| logged.logged_at <= until)
                             && !(trail.is_dropped && self.ended.is_some_and(|(ended, _)| logged.fleet > ended))
@@ -147,7 +147,7 @@ impl Ruling {
                     };
                     let resumed = Vec::from_iter(all.iter().filter(|it| is_resumed(it.1)).map(|it| it.0));
                     let (rule, sensors) = (&self.rule, &entry.sensors[..]);
-                    let runs = Runs { rule, sensors, facts, since, ended_at, is_over, unread, resumed: &resumed };
+                    let runs = Runs { rule, sensors, facts, since, ended_at, is_over, unread, resumed: &resumed, owed };
                     let twins = twins.range((stay.first_number, 0)..=(stay.first_number, Time::MAX));
                     let twins = Vec::from_iter(twins.flat_map(|it| it.1).copied());
                     let unended = Runs { facts: all, ..runs };
@@ -167,7 +167,7 @@ impl Ruling {
         listed: &mut Listing,
         twins: &Twins,
         scene: &Scene,
-        tally: &mut [u64; 4],
+        tally: &mut [u64; 5],
     ) -> Result<()> {
         let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
         let (first, stay) = (run.readings[0], scene.roster.depots[depot].first_of_stay(sensor));
@@ -205,6 +205,10 @@ impl Ruling {
                 twin == run.end || is_cut(run.end) && (twin.is_none() || is_cut(twin) || went_on(twin))
             };
             if twins.iter().any(|&twin| agrees(twin)) {
+                return Ok(());
+            }
+            if is_owed(&trail.excused(), first.reading.time, run.end.filter(|it| !it.1).map(|it| it.0)) {
+                tally[4] += 1;
                 return Ok(());
             }
             let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= unreadable_to);

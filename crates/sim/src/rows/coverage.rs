@@ -22,6 +22,9 @@ impl Watch {
         seen.settled &= seen.coverage.len() == members.len();
         // `trails` is the most that a depot may be behind, and `is_late` whether any is further behind than it may be.
         let (mut least, mut stale, mut trails, mut is_late) = (None, 0, 10_000, false);
+        let tumbles_every = self.question.every.filter(|_| self.question.over.is_none());
+        let end = row.window.zip(tumbles_every).map(|(start, _)| self.question.window(start).end);
+        let mut is_owed = false;
         for (index, (depot, sensors)) in members.iter().enumerate() {
             let source = scene.sources[*depot];
             let time = row.coverage.get(source.depot.as_str()).copied().unwrap_or(source.covered_to).unwrap_or(-1);
@@ -40,7 +43,10 @@ impl Watch {
                 let is_silent =
                     |&no: &usize| source.silent.contains_key(&entry.sensors[no].name) && entry.shows(no, source.fleet);
                 let is_behind = scene.time - time > entry.stale_after.as_millis();
-                (trails, is_late) = (entry.stale_after.as_millis().max(trails), is_late || is_behind);
+                // Only a window that had ended by the depot's return may be owed, and it lacks nothing from before the outage.
+                let owes = source.owed.zip(end).is_some_and(|((from, to), end)| end <= to && from <= time);
+                is_owed |= owes;
+                (trails, is_late) = (entry.stale_after.as_millis().max(trails), is_late || is_behind && !owes);
                 stale += u32::from(source.stale || is_behind || sensors.iter().any(is_silent));
                 least = Some(time.min(least.unwrap_or(Time::MAX)));
             }
@@ -56,8 +62,6 @@ impl Watch {
         ensure!(row.covered_to == least.filter(|&least| least >= 0), "a row's covered_to is wrong: not {least:?}");
         ensure!(row.stale_sources == stale, "stale_sources is wrong: not {stale}");
 
-        let tumbles_every = self.question.every.filter(|_| self.question.over.is_none());
-        let end = row.window.zip(tumbles_every).map(|(start, _)| self.question.window(start).end);
         let is_past = end.is_some_and(|end| least.unwrap_or(Time::MAX) >= end);
         ensure!(is_past || !row.settled, "a row settled too early: it is covered to {least:?}");
         seen.settled |= row.settled && least.is_some();
@@ -71,7 +75,12 @@ impl Watch {
             self.gaps.insert(Gap::RowAwaitsLookBack);
         } else if must_be_current && !self.is_unknowable(group, row, scene) && !is_outgrown() {
             ensure!(!is_late, "a row is not current: at {}", scene.time);
-            if !row.settled && !row.superseded && !has_broken && end.is_some_and(|end| scene.time - end > trails) {
+            if !row.settled
+                && !row.superseded
+                && !has_broken
+                && !is_owed
+                && end.is_some_and(|end| scene.time - end > trails)
+            {
                 let has_bound = !matches!(self.question.bound, Bound::Absolute(0.0) | Bound::Percent(0.0));
                 ensure!(was_retired && has_bound, "an ended window has not settled: at {}", scene.time);
                 self.gaps.insert(Gap::UnsettledAfterRetirement);

@@ -81,6 +81,7 @@ function Depot({ source }) {
         ${expires && html`<dt>Certificate until</dt><dd>${new Date(expires).toISOString().slice(0, 10)}</dd>`}
         ${source.reset_at !== null && html`<dt>Disk lost after</dt><dd>${moment(source.reset_at)} UTC</dd>`}
         ${source.lost.map(([from, to]) => html`<dt>Readings lost</dt><dd>${moment(from)} to ${moment(to)} UTC</dd>`)}
+        ${source.owed && html`<dt>History to come</dt><dd>${source.owed.map((time) => moment(time)).join(" to ")} UTC</dd>`}
         ${source.unread && html`<dt>Excursions in doubt</dt><dd>${source.unread.map((time) => moment(time)).join(" to ")} UTC</dd>`}
         ${source.damaged_files > 0 && html`<dt>Damaged files</dt><dd>${number(source.damaged_files)}</dd>`}
         ${Object.entries(source.silent).map(silent)}

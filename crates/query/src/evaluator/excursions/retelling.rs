@@ -111,10 +111,7 @@ pub fn restated_afresh(
     let monitors = if tracks.is_empty() { &[][..] } else { &layout.monitors };
     let (finder, mut restated) = (ExcursionFinder::blank(monitors, relabels, 0), Vec::new());
     for ((rule, _), Touched { parts, is_split, sensor }) in tracks {
-        let mut own = finder.places_in_stay(sensor).into_iter().map(|place| &finder.tracks[place]);
-        let Some(track) = own.find(|it| finder.monitors[it.monitor].rule == rule && it.follows(sensor)) else {
-            continue;
-        };
+        let Some(track) = finder.track_of(rule, sensor) else { continue };
         let (track, changed) = (Track { logged_as: Some(sensor), ..track.clone() }, Changed::default());
         let series = Series::new(log, relabels.stay(&sensor), parts[0].at.max(parts[1].at));
         let reader = Reader::new(&track, &finder.monitors[track.monitor], &series, &changed);

@@ -98,7 +98,9 @@ impl State {
     fn list_depot_note(&mut self, depot: DepotId, note: &DepotNote, is_recalled: bool) -> Outcome {
         // The one that it names may be yet to come.
         let cursor = self.cursor(depot);
-        let has_all = note.listed_to <= cursor.time && cursor.looking_back.is_none() || !self.may_report(depot);
+        let is_owed = cursor.debt.runs(0).any(|(after, to)| after < note.to.max(note.from) && note.from <= to);
+        let has_all =
+            note.listed_to <= cursor.time && cursor.looking_back.is_none() && !is_owed || !self.may_report(depot);
         let found = self.subject_of(depot, note).filter(|&(_, is_named)| is_named || has_all);
         let Some((id, excursion)) = found.and_then(|(id, _)| Some((id, self.excursions.get(id)?))) else {
             return if has_all && !self.is_as_release_0_4 {

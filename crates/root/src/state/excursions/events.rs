@@ -17,7 +17,7 @@ impl State {
             self.under_last_number(ExcursionId { start: at, depot, sensor: event.sensor, rule: event.rule }, relabels);
         let has_ended = entry.ended.get(&last.sensor).is_some_and(|&ended| ended < at);
         // Another disk may have heard of a retirement before this one did, and what this one then logged is no repeat.
-        let is_news = at > before.time;
+        let is_news = at > before.time || before.debt.runs(rule.terms.born).any(|it| (it.0 + 1..=it.1).contains(&at));
         let is_looked_back_to = self.retirement_under_new_rule(last, before) >= Some(at);
         let is_retired = entry.sensors[usize::from(last.sensor)].is_retired_by(before.fleet);
         !was_over && (is_news || !has_ended && (!is_retired || is_looked_back_to))

@@ -192,7 +192,7 @@ fn tell_what_it_lacks(ExcursionList { awaited, lacking, .. }: &ExcursionList) {
     }
     for (depot, &(from, to)) in lacking {
         eprintln!(
-            "{depot} lacked a part of its log, so this may lack its excursions around {} to {}",
+            "this may lack excursions of {depot} around {} to {}, which it still owes after an outage or read without a part of its log",
             rfc3339(from),
             rfc3339(to)
         );

@@ -118,7 +118,10 @@ pub fn excursions(
         // A run that is missing may go on to either side of those times, for as long as it takes to confirm one.
         let is_near = |(from, to): (Time, Time)| from - LONGEST_FOR < period.end && period.start <= to + LONGEST_FOR;
         let depot = lacking.into_iter().flatten().find(|(depot, times)| has_had(depot) && is_near(*times));
-        why_fewer = why_fewer.or(depot.map(|(depot, _)| format!("{depot} lacked a part of its log when it read them")));
+        why_fewer =
+            why_fewer
+                .or(depot
+                    .map(|(depot, _)| format!("{depot} still owes some after an outage, or lacked a part of its log")));
         found.extend(serde_json::from_value::<Vec<Excursion>>(reply["excursions"].take())?);
         after = match &reply["next"] {
             serde_json::Value::Null => break,
