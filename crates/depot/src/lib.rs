@@ -240,7 +240,10 @@ impl<L: Log> Depot<L> {
             note.as_ref().and_then(|note| note.inherited.as_ref()?.heard.last()).map_or(-1, |last| last.0 - 1);
         // The next batch ends an open cut, so a slow clock must not date that before the readings that were lost.
         let lost_to = log.cuts().iter().map(|cut| cut.to).max().unwrap_or(-1);
-        let clock = LogClock::new(now, log.last_time().map(|last| last.max(lost_to)));
+        let last = log.last_time().map(|last| last.max(lost_to));
+        let clock = LogClock::new(now, last);
+        let ahead_at = last.filter(|_| note.as_ref().is_some_and(|it| it.log_was_far_ahead));
+        let clock = ahead_at.map_or(clock, |last| clock.after_running_ahead(last));
         let fall_back_at = now.mono + if note.is_some() { RESTART_WAIT } else { FIRST_START_WAIT };
         let mut parents = Parents::new(config.boot as ProcessId, config.hubs, fall_back_at);
         note.iter().for_each(|note| parents.recall_homes(&note.homes));

@@ -168,11 +168,11 @@ impl<L: Log> Depot<L> {
             self.snapshots.forget_before(self.confirmed);
             if let Some(time) = root_time {
                 self.root_time = time;
-                self.clock.steer(now, time, is_timely);
+                self.steer_clock(now, time, is_timely);
             }
         } else if let Some(time) = root_time.filter(|_| self.session.is_none() && !heartbeat.no_root) {
             // A wait for a welcome counts towards the time that the root must insist, or the two would add up.
-            self.clock.steer(now, time, is_timely);
+            self.steer_clock(now, time, is_timely);
         }
     }
 

@@ -38,6 +38,9 @@ pub struct SavedConfig {
     pub(super) written_off_to: Option<Time>,
     /// A release that signed nothing may have left copies of the log up to this time.
     pub left_unsigned_to: Option<Time>,
+    /// Of the roots' time, when that was last heard.
+    #[serde(default)]
+    pub(super) log_was_far_ahead: bool,
 }
 
 impl SavedConfig {
@@ -80,6 +83,18 @@ impl<L: Log> Depot<L> {
         self.note.as_ref().map_or(&[], |note| &note.former_waits)
     }
 
+    /// Steers the log's clock, and lets the next start know if it has run ahead. That it has come back waits for another note.
+    pub(super) fn steer_clock(&mut self, now: Now, root: Time, is_timely: bool) {
+        let was_ahead = self.clock.is_far_ahead();
+        self.clock.steer(now, root, is_timely);
+        if !was_ahead
+            && self.clock.is_far_ahead()
+            && let Err(error) = self.save_note_again()
+        {
+            tracing::warn!(%error, "cannot save that the log is ahead");
+        }
+    }
+
     pub(super) fn save_note_again(&mut self) -> io::Result<()> {
         let Some(note) = &self.note else { return Ok(()) };
         self.save_note(note.config.clone(), self.numbering.clone(), note.restore_id)
@@ -107,6 +122,7 @@ impl<L: Log> Depot<L> {
             former_waits: waits_to_note(self.former_waits(), &self.numbering, &numbering, self.sealed),
             written_off_to: self.judging.written_off_to(),
             left_unsigned_to: self.note.as_ref().and_then(|old| old.left_unsigned_to),
+            log_was_far_ahead: self.clock.is_far_ahead(),
         };
         if self.note.as_ref() != Some(&note) {
             self.write_or_keep(&note)?;
@@ -164,6 +180,7 @@ mod tests {
             former_waits: Vec::new(),
             written_off_to: None,
             left_unsigned_to: None,
+            log_was_far_ahead: false,
             restore_id,
             inherited,
             calendar,

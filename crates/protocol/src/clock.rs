@@ -11,8 +11,8 @@ use crate::Now;
 use crate::cursor::END_OF_TIME;
 use crate::time::{ClockOffset, Duration, Mono};
 use crate::timing::{
-    CLOCK_TOLERANCE, CLOCKS_AGREE, DEPOT_CLOCK_WAIT, LONGEST_DOWNTIME, LONGEST_LEAP, ROOT_TIME_DELAY, SEAL_LEASE,
-    SLOW_WALL_CLOCK,
+    CLOCK_TOLERANCE, CLOCKS_AGREE, DEPOT_CLOCK_WAIT, FAR_AHEAD, LONGEST_DOWNTIME, LONGEST_LEAP, ROOT_TIME_DELAY,
+    SEAL_LEASE, SLOW_WALL_CLOCK,
 };
 
 /// Two monotonic clocks are assumed to drift apart by less than one part in this many.
@@ -66,7 +66,9 @@ pub struct LogClock {
     agreed: Option<ClockOffset>,
     /// The root's time, as last heard.
     root: Option<ClockOffset>,
-    /// The end of the log and the wall time at boot, if they are far apart and nothing rests on the later one yet.
+    /// It was over [`FAR_AHEAD`] of the root's time when that was last heard, in this run or an earlier one.
+    is_far_ahead: bool,
+    /// The end of the log and the wall time at boot, if that may be far from the root's and nothing rests on the later one yet.
     unused_jump: Option<(Time, Time)>,
 }
 
@@ -95,8 +97,19 @@ impl LogClock {
             is_confirmed: false,
             agreed: None,
             root: None,
+            is_far_ahead: false,
             unused_jump: (start > last + LONGEST_LEAP).then_some((last, start)),
         }
+    }
+
+    /// For a log that ends at `last`, and was far ahead. Any leap from there waits for a root, or small ones would add up.
+    pub fn after_running_ahead(self, last: Time) -> LogClock {
+        let unused_jump = (self.started_at > last).then_some((last, self.started_at));
+        LogClock { is_far_ahead: true, unused_jump, ..self }
+    }
+
+    pub fn is_far_ahead(self) -> bool {
+        self.is_far_ahead
     }
 
     pub fn is_set(self) -> bool {
@@ -243,6 +256,7 @@ impl LogClock {
             self.agreed = Some(now.wall_offset());
         }
         self.is_confirmed = root >= YEAR_2000 && log >= root - CLOCKS_AGREE;
+        self.is_far_ahead = root >= YEAR_2000 && log > root + FAR_AHEAD;
 
         let supported = lead.abs() < CLOCKS_AGREE || (earliest - CLOCKS_AGREE..=latest).contains(&log);
         if supported {

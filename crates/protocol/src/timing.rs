@@ -304,6 +304,8 @@ pub const HISTORY_RETRY: Duration = Duration::from_millis(10_000);
 
 /// The longest step that the roots' clocks, or a hub's word to a depot, can make alone: more than any time zone, far less than a wrong year.
 pub const LONGEST_LEAP: Duration = hours(25);
+/// A depot remembers that its log is this far ahead of the roots. No word of theirs comes so late, and it adds little to a leap.
+pub const FAR_AHEAD: Duration = millis(600_000);
 /// The longest step forward that most hubs' clocks can second: a long holiday, and no wrong year.
 pub const LONGEST_SECONDED_LEAP: Duration = hours(90 * 24);
 /// A clock that says that its depot was off for longer than this is not believed without a second opinion.

@@ -308,9 +308,14 @@ impl World {
             let (checked, facts) = (self.store.shelves[depot].checked, &self.oracle.truths[depot].facts);
             ensure!(checked == facts.len(), "a reading was never archived: d{depot} {:?}", facts[checked]);
             // A copy may have passed over what the depot's own disk has.
-            for fact in facts.iter().filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged))) {
-                let may_be_lost = self.oracle.truths[depot].may_have_lost(&fact.logged, false);
-                ensure!(may_be_lost, "a reading on the disk was never archived: d{depot} {fact:?}");
+            let held = self.held_in_reach((Node::Depot(depot), depot), 0)?;
+            for Fact { logged, .. } in
+                facts.iter().filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged)))
+            {
+                let may_be_lost = self.oracle.truths[depot].may_have_lost(logged, false);
+                ensure!(may_be_lost, "a reading on the disk was never archived: d{depot} {logged:?}");
+                let is_held = held.contains(&(logged.mark.boot, logged.mark.count));
+                ensure!(!is_held, "a reading that a disk in reach holds was never archived: d{depot} {logged:?}");
             }
         }
         Ok(())

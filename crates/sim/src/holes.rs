@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use foldhash::HashSet;
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::fetch::Awaited;
 use tiertrack_query::{Log, Mark, Millis, Time};
@@ -69,6 +70,20 @@ impl World {
         hub == holder || is_open && self.is_clear(Node::Hub(hub), holder, since)
     }
 
+    /// By boot and count, the records of a depot that `node` has, or that are on a hub's disk which has been in its reach for so long.
+    pub fn held_in_reach(&self, (node, depot): (Node, usize), within: Millis) -> Result<HashSet<(u64, u64)>> {
+        let since = self.now - within;
+        let hubs = self.hubs_in_reach(node, since);
+        let mut held = node.depot().map(|_| Written::held_by(self.site(node).log())).transpose()?.unwrap_or_default();
+        for holder in (0..self.relays.len()).filter(|&hub| self.relays[hub].disk.faulty_until <= since) {
+            let is_open = |origin| hubs.iter().any(|&hub| self.can_read(hub, holder, origin, since));
+            for (_, boot, (after, to)) in self.hub_copies.spared_from(holder, is_open).filter(|it| it.0 == depot) {
+                held.extend((after + 1..=to).map(|count| (boot, count)));
+            }
+        }
+        Ok(held)
+    }
+
     /// Whether any of these records of a depot has no holder that has been in reach of `node` for so long. It needs none for its own.
     fn lacks_a_holder(
         &self,
@@ -77,17 +92,10 @@ impl World {
         within: Millis,
     ) -> Result<bool> {
         let since = self.now - within;
-        let hubs = self.hubs_in_reach(node, since);
-        if hubs.is_empty() {
+        if self.hubs_in_reach(node, since).is_empty() {
             return Ok(true);
         }
-        let mut held = node.depot().map(|_| Written::held_by(self.site(node).log())).transpose()?.unwrap_or_default();
-        for holder in (0..self.relays.len()).filter(|&hub| self.relays[hub].disk.faulty_until <= since) {
-            let is_open = |origin| hubs.iter().any(|&hub| self.can_read(hub, holder, origin, since));
-            for (_, boot, (after, to)) in self.hub_copies.spared_from(holder, is_open).filter(|it| it.0 == depot) {
-                held.extend((after + 1..=to).map(|count| (boot, count)));
-            }
-        }
+        let held = self.held_in_reach((node, depot), within)?;
         // `crate::archive` has checked that the archive has all that this says.
         let source = self.shown.0.sources.iter().find(|it| it.depot.parse() == Ok(Node::Depot(depot)));
         let is_readable = self.store.down_until < since.max(0);

@@ -140,6 +140,9 @@ pub struct Args {
     /// Run only a world whose queries have limits, for each seed.
     #[arg(long)]
     pub only_alarms: bool,
+    /// Run only a world in which a depot's disks and its hubs' copies are lost together, for each seed.
+    #[arg(long)]
+    pub only_holes: bool,
     /// Fix a protocol setting that seeds would otherwise draw.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
@@ -150,7 +153,7 @@ pub struct Args {
 
 impl Args {
     fn has_every_world(&self) -> bool {
-        self.without.is_empty() && !self.only_quiet && !self.only_pages && !self.only_alarms
+        self.without.is_empty() && !self.only_quiet && !self.only_pages && !self.only_alarms && !self.only_holes
     }
 }
 
@@ -249,6 +252,7 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
         ..Plan::random(seed).with_copy().with_rules().with_staff().with_archive().with_hub_disks().with_disorder()
     };
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
+    let with_holes = args.only_holes.then(|| plan.with_holes());
     let others =
         plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());
     let others = others.chain(plan.with_corrections()).chain(plan.with_history()).chain(plan.with_resets());
@@ -264,7 +268,7 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     plans.retain(|plan| !args.only_pages || plan.has_pagers);
     plans.retain(|plan| !args.only_quiet || plan.roster.most_leeway() > 0);
     let mut outcome = Outcome::default();
-    for plan in plans {
+    for plan in with_holes.map_or(plans, |it| vec![it]) {
         let next = run_plan(args, plan.with_vault().with_imports().without(&args.without), &outcome.violations);
         outcome = outcome.and(next);
     }

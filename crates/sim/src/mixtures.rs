@@ -7,6 +7,7 @@ use tiertrack_query::Millis;
 
 use super::action::Action;
 use super::clock::{DAY, HOUR};
+use super::hub_disks::DiskFault;
 use super::pick;
 use super::plan::{Ending, Plan};
 use super::roster::Node;
@@ -35,6 +36,39 @@ impl Plan {
         plan.steps.sort_by_key(|step| step.0);
         (plan.ending, plan.may_damage_nothing) = (Ending::Healed, true);
         Some(plan)
+    }
+
+    /// A world with no faults but those of one depot's disks, and the loss of its hubs' copies in between. Other worlds seldom have a hole.
+    pub fn with_holes(&self) -> Plan {
+        let rng = &mut Rng::with_seed(self.seed ^ 0x401e_5000);
+        let (depot, mut at) = (rng.usize(0..self.roster.depots.len().min(3)), rng.i64(10_000..40_000));
+        let mut steps = vec![(rng.i64(0..at), Action::Backup { depot })];
+        let mut lost_hubs = Vec::from_iter(0..self.roster.hubs.len());
+        for _ in 0..rng.u32(2..=4) {
+            lost_hubs.retain(|_| rng.u32(0..8) > 0);
+            let fault = pick(rng, &[DiskFault::Lost, DiskFault::Full, DiskFault::Damaged]);
+            let mut actions = Vec::new();
+            for &hub in &lost_hubs {
+                let (node, strike) = (Node::Hub(hub), Action::HubDisk { hub, fault });
+                let steps_of_hub = [Action::Unplug { node }, strike, Action::Start { node }];
+                steps.extend(
+                    steps_of_hub.into_iter().filter(|it| fault == DiskFault::Lost || *it == strike).map(|it| (at, it)),
+                );
+                actions.push(Action::HubDisk { hub, fault: DiskFault::Well });
+            }
+            actions.extend(self.episode(rng, depot, false));
+            actions.retain(|it| !matches!(it, Action::Reboot { .. } | Action::SetClock { .. }));
+            if rng.bool() {
+                actions.sort_by_key(|it| matches!(it, Action::HubDisk { .. }));
+            }
+            for action in actions {
+                let longest = pick(rng, &[300, 3000, 15_000]);
+                at += rng.i64(0..longest);
+                steps.push((at, action));
+            }
+            at += rng.i64(0..30_000);
+        }
+        Plan { steps, ending: Ending::Healed, may_damage_nothing: true, ..self.clone() }
     }
 
     fn episode(&self, rng: &mut Rng, depot: usize, restores: bool) -> Vec<Action> {

@@ -1,7 +1,7 @@
 //! What a depot whose clock is wrong does with readings.
 
 use tiertrack_depot::Incoming;
-use tiertrack_query::{Millis, Reading, Time};
+use tiertrack_query::{Log, Millis, Reading, Time};
 use tiertrack_root::{Change, Command};
 
 use super::fixtures::{count, hushed};
@@ -364,7 +364,16 @@ fn with_a_root_in_reach_they_are_overruled() {
     assert!(error_of_log(&world).abs() <= 2000, "{}", error_of_log(&world));
 }
 
-/// A depot waits for no root over a leap of under 25 hours, so these do take its log days ahead.
+#[test]
+fn starts_that_are_each_under_a_day_ahead_do_not_add_up_with_a_root_in_reach() {
+    let mut world = network();
+    for hours in [20, 40, 60, 80] {
+        after(&mut world, Action::Reboot { depot: 0, error: hours * HOUR }, 5000);
+        assert!((19 * HOUR..21 * HOUR).contains(&error_of_log(&world)), "{}", error_of_log(&world));
+    }
+}
+
+/// With its old note, a depot has forgotten that its log is ahead.
 #[test]
 fn the_judge_excuses_no_start_that_a_root_could_have_overruled() {
     for is_cut_off in [true, false] {
@@ -372,11 +381,14 @@ fn the_judge_excuses_no_start_that_a_root_could_have_overruled() {
         if is_cut_off {
             after(&mut world, Action::cut(DEPOT, None), 1000);
         }
-        [20, 40]
-            .into_iter()
-            .for_each(|hours| after(&mut world, Action::Reboot { depot: 0, error: hours * HOUR }, 5000));
-        after(&mut world, Action::Reboot { depot: 0, error: 60 * HOUR }, 0);
-        let complaint = world.run_for(5000).err().map(|error| format!("{error:#}"));
+        let note = world.sites[0].log().note().unwrap().to_vec();
+        let mut complaint = None;
+        for hours in [20, 40, 60] {
+            after(&mut world, Action::Kill { node: DEPOT }, 0);
+            world.sites[0].disk().save_note(&note).unwrap();
+            after(&mut world, Action::Reboot { depot: 0, error: hours * HOUR }, 0);
+            complaint = world.run_for(5000).err().map(|error| format!("{error:#}"));
+        }
         assert_eq!(complaint.as_ref().map(|it| it.contains("followed a wrong clock")), (!is_cut_off).then_some(true));
     }
 }

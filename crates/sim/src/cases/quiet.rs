@@ -1,6 +1,7 @@
 //! A depot with a `stale_after` of five minutes, beside others that have none.
 
 use tiertrack_query::{Log, Millis, Profile, Reading};
+use tiertrack_root::{ClockVerdict, Trouble};
 
 use super::fixtures::{
     COLD, DEPOT, ROOT, WARM, count, excursion_starts, hushed, now, play, put_query, put_rule, read, source,
@@ -219,4 +220,15 @@ fn it_reports_early_rather_than_leave_its_records_behind() {
     (0..300).for_each(|_| read(&mut world, 0, COLD, 100));
     let (shown, logged) = (source(&mut world), world.sites[1].disk().tip().readings());
     assert!(logged - shown.readings <= 60 && shown.copied_to == shown.covered_to, "{shown:?}");
+}
+
+#[test]
+fn its_clock_is_named_within_one_rest_of_a_step_of_the_networks_time() {
+    let mut world = resting(Plan { true_clocks: false, ..plan() });
+    (0..world.plan.roots)
+        .for_each(|root| after(&mut world, Action::SetClock { node: Node::Root(root), error: -40_000 }, 0));
+    time_until(&mut world, 600_000, |world| world.timekeeping.steps > 0);
+    let is_named =
+        |(trouble, verdict)| trouble == Trouble::DepotClock("d1".into()) && matches!(verdict, ClockVerdict::Wrong(_));
+    time_until(&mut world, PACE + 45_000, |world| world.control.judge_clocks(world.now).into_iter().any(is_named));
 }
