@@ -58,6 +58,7 @@ impl<L: Log> Depot<L> {
     pub(super) fn hear_archived(&mut self, conn: Conn, archived: Archived) {
         if self.archive_link() == Some(conn) {
             self.archiver.told = Some(archived);
+            self.end_salvage_by(archived.to);
         }
     }
 

@@ -47,6 +47,7 @@ mod rest;
 mod retirement;
 mod revival;
 mod rule_gaps;
+mod salvage;
 mod sealing;
 mod sequel;
 mod session;

@@ -14,14 +14,16 @@ use tiertrack_protocol::message::{DepotToHub, Wanted};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{BACKLOG_DELAYS_REPORT, CHUNK_EVERY, PIECE_RETRY, PIECE_TAKES, STALE_AFTER};
 use tiertrack_protocol::{Conn, Cursor, Now};
-use tiertrack_query::{Base, Batch, Extract, Log, Mark, Stretch, Time};
+use tiertrack_query::{Base, Batch, Extract, Gap, Log, Mark, Stretch, Time};
 use tiertrack_records::Packer;
 use tiertrack_records::fetch::{Totals, TotalsId, TotalsPart};
 use tiertrack_series::Ranges;
 
 use super::Depot;
+use super::holes::REFILLED;
 use super::pace::Pace;
 use super::read_ahead::{ReadAhead, last_record_before};
+use super::salvage::{Part, Salvage};
 use super::snapshots::totals_to_bytes;
 
 /// A current depot's report carries about a second of its link. With a beat, and a piece ahead of it, that is half of the time for which the
@@ -50,6 +52,8 @@ pub(super) struct Supplier {
     piece: Option<(Mono, Time)>,
     /// The rest of what was read for that.
     ahead: Option<ReadAhead>,
+    /// Of the gap that the archive has reached.
+    salvage: Option<Salvage>,
     /// The cursor after which a backlog last held up a report. If that report never arrives, the next goes alone.
     delayed_at: Option<Time>,
     /// The log's gaps when it last gave any records.
@@ -117,7 +121,13 @@ impl Supplier {
         let gap = log.gaps().into_iter().find(|gap| purpose == Purpose::Archive && gap.to > after);
         Ok(match gap {
             Some(gap) if gap.after <= after => {
-                Supplied { records: Extract { after, to: to.min(gap.to), stretches: Vec::new() }, is_gone: true }
+                let salvage = self.salvage.as_ref().filter(|it| it.serves(gap, after));
+                let nothing = Part { to: to.min(gap.to), batches: &[], is_whole: false };
+                let Part { to, batches, is_whole } = salvage.map_or(nothing, |it| it.part(after, to));
+                let mut cutter = Cutter::new(Wanted { to, ..wanted }, is_whole.then_some(self.pace.bytes));
+                let _ = batches.iter().try_for_each(|(mark, time, batch)| cutter.take(*mark, batch, || *time));
+                let to = if is_whole { cutter.extract.to } else { to };
+                Supplied { records: Extract { to, ..cutter.extract }, is_gone: !is_whole }
             }
             _ => {
                 let wanted = Wanted { to: gap.map_or(to, |gap| to.min(gap.after)), ..wanted };
@@ -184,9 +194,29 @@ impl<L: Log> Depot<L> {
 
     /// What a hub asks for the archive is in no copy that it can read. Another hub's may have it, so a gap is sought before it is called gone.
     fn fetches_for_archive(&mut self, now: Now, conn: Conn) -> bool {
-        let Some(wanted) = self.supplier.asked.get(&(conn, Purpose::Archive)) else { return false };
-        let gap = self.log.gaps().into_iter().find(|gap| gap.holds(wanted.after + 1));
-        gap.is_some_and(|gap| self.fetch_from_hubs(now, gap))
+        let Some(&Wanted { after, .. }) = self.supplier.asked.get(&(conn, Purpose::Archive)) else { return false };
+        let may_be_held = |gap: &Gap| gap.holds(after + 1) && gap.to >= self.clock.at(now).saturating_sub(REFILLED);
+        let gap = self.log.gaps().into_iter().find(may_be_held);
+        if gap.is_none_or(|gap| self.supplier.salvage.as_ref().is_none_or(|it| !it.serves(gap, after))) {
+            self.abandon_salvage();
+        }
+        let Some(gap) = gap else { return false };
+        if self.supplier.salvage.is_none() && self.fetch_from_hubs(now, gap) {
+            return true;
+        }
+        let salvage = self.supplier.salvage.get_or_insert_with(|| Salvage::begin(&mut self.fetcher, gap, after));
+        salvage.is_fetching(&mut self.fetcher, &self.holes.boot_ends)
+    }
+
+    /// Call when the archive accounts for all up to this log time.
+    pub(super) fn end_salvage_by(&mut self, archived_to: Time) {
+        if self.supplier.salvage.as_ref().is_some_and(|it| it.ends_by(archived_to)) {
+            self.abandon_salvage();
+        }
+    }
+
+    fn abandon_salvage(&mut self) {
+        self.supplier.salvage.take().into_iter().for_each(|it| it.abandon(&mut self.fetcher));
     }
 
     fn tell_of_filled_gaps(&mut self, mono: Mono) {

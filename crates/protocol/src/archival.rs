@@ -55,7 +55,7 @@ pub type Times = (Time, Time);
 pub struct Supplied {
     /// They are an unbroken run of the log.
     pub records: Extract,
-    /// Or else the depot does not have those log times either.
+    /// Or else the depot does not have those log times either, but for any of these records. Those are then all of one log time.
     pub is_gone: bool,
 }
 

@@ -354,6 +354,16 @@ pub fn by_boot(mut start: End, batches: Vec<Batch>) -> Vec<Stretch> {
     stretches
 }
 
+/// A stretch's batches, each after the mark and the log time that it follows.
+pub fn placed(stretch: Stretch) -> impl Iterator<Item = (Mark, Time, Batch)> {
+    let mut next = (stretch.parent, stretch.after);
+    stretch.batches.into_iter().map(move |batch| {
+        let own = (next.0.after(&batch), batch.logged_at);
+        let (parent, after) = std::mem::replace(&mut next, own);
+        (parent, after, batch)
+    })
+}
+
 /// The records whose marks count no more than `count`, and the rest.
 pub fn split_after(mut stretch: Stretch, count: u64) -> (Stretch, Stretch) {
     part_at(&mut stretch, count);

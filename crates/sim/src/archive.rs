@@ -132,6 +132,10 @@ impl Store {
         while self.logs.tend() {}
     }
 
+    pub fn has(&self, depot: usize, logged: Logged) -> bool {
+        self.shelves[depot].stored.contains(&key(logged))
+    }
+
     pub fn next_due(&self) -> Instant {
         self.writes.iter().map(|write| write.due).min().unwrap_or(NEVER)
     }
@@ -299,7 +303,7 @@ impl World {
     #[cfg(test)]
     pub fn unstored(&self, depot: usize) -> usize {
         let facts = self.oracle.truths[depot].facts.iter();
-        facts.filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged))).count()
+        facts.filter(|it| !self.store.has(depot, it.logged)).count()
     }
 
     /// For a network at rest.
@@ -309,9 +313,7 @@ impl World {
             ensure!(checked == facts.len(), "a reading was never archived: d{depot} {:?}", facts[checked]);
             // A copy may have passed over what the depot's own disk has.
             let held = self.held_in_reach((Node::Depot(depot), depot), 0)?;
-            for Fact { logged, .. } in
-                facts.iter().filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged)))
-            {
+            for Fact { logged, .. } in facts.iter().filter(|it| !self.store.has(depot, it.logged)) {
                 let may_be_lost = self.oracle.truths[depot].may_have_lost(logged, false);
                 ensure!(may_be_lost, "a reading on the disk was never archived: d{depot} {logged:?}");
                 let is_held = held.contains(&(logged.mark.boot, logged.mark.count));

@@ -82,16 +82,6 @@ pub fn is_sound(stretch: &Stretch) -> bool {
         && stretch.batches.iter().try_fold(stretch.parent.count, add).is_some()
 }
 
-/// A stretch's batches, each after the mark and the log time that it follows.
-pub fn placed(stretch: Stretch) -> impl Iterator<Item = (Mark, Time, Batch)> {
-    let mut next = (stretch.parent, stretch.after);
-    stretch.batches.into_iter().map(move |batch| {
-        let own = (next.0.after(&batch), batch.logged_at);
-        let (parent, after) = std::mem::replace(&mut next, own);
-        (parent, after, batch)
-    })
-}
-
 /// The same records, in stretches of no more than `most`.
 pub fn split(mut stretch: Stretch, most: usize) -> Vec<Stretch> {
     let mut pieces = Vec::new();

@@ -5,11 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Batch, Mark, Stretch, Time};
-use tiertrack_records::fetch::{own_times, split_after};
+use tiertrack_records::fetch::{own_times, placed, split_after};
 use tiertrack_records::proof::part_at_time;
 
 use crate::Store;
-use crate::block::{Block, Place, placed};
+use crate::block::{Block, Place};
 use crate::index::{Kind, Origins};
 
 /// Asks for the records with `after < logged_at <= to`, in the log that ends at `end`.

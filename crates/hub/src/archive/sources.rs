@@ -98,7 +98,9 @@ impl Hub {
             return Ok(());
         }
         if is_gone && *after == rest.after {
-            let (after, to, held) = (*after, records.to, std::mem::take(held));
+            let held =
+                std::cmp::max_by_key(std::mem::take(held), records.stretches, |it| it.last().map(|it| it.end().count));
+            let (after, to) = (*after, records.to);
             if progress.anchor.is_none_or(|anchor| anchor.0 != to) {
                 // The copy may have these times, and lack only the way back to them.
                 progress.step = Step::Tracing(to);

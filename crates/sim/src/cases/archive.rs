@@ -371,3 +371,33 @@ fn the_archive_keeps_up_with_current_depots_whose_hub_is_throttled() {
         assert!(judged > 60, "{judged}");
     }
 }
+
+/// The depot reports to its second hub, restarts or not, and then has a hole. It goes on at its home, which has none of that in its copy.
+#[test]
+fn what_other_hubs_hold_before_a_hole_is_archived() {
+    for restarts in [false, true] {
+        let mut world = World::new(Plan { has_archive: true, ..calm(2, 1) }, false).unwrap();
+        world.run_for(100_000).unwrap();
+        after(&mut world, Action::ArchiveDown { millis: HOUR }, 0);
+        after(&mut world, Action::Kill { node: Node::Hub(0) }, 90_000);
+        after(&mut world, Action::HubDisk { hub: 1, fault: DiskFault::Full }, 0);
+        if restarts {
+            after(&mut world, Action::Reboot { depot: 0, error: 0 }, 0);
+        }
+        world.run_for(20_000).unwrap();
+        after(&mut world, Action::Wipe { depot: 0 }, 3000);
+        let source = &world.shown.0.sources[0];
+        let (copied_to, covered_to) = source.copied_to.zip(source.covered_to).unwrap();
+        after(&mut world, Action::HubDisk { hub: 1, fault: DiskFault::Well }, 0);
+        after(&mut world, Action::cut(Node::Hub(0), Some(Node::Hub(1))), 0);
+        after(&mut world, Action::Start { node: Node::Hub(0) }, 0);
+        after(&mut world, Action::Start { node: Node::Depot(0) }, 120_000);
+        after(&mut world, Action::ArchiveDown { millis: 0 }, 120_000);
+        let is_uncopied = |it: &&Fact| (copied_to + 1..=covered_to).contains(&it.logged.logged_at);
+        let is_archived = |it: &&Fact| world.store.has(0, it.logged);
+        let facts = world.oracle.truths[0].facts.iter().filter(|it| it.logged.logged_at <= covered_to);
+        let (uncopied, copied): (Vec<_>, Vec<_>) = facts.partition(is_uncopied);
+        assert!(!uncopied.is_empty() && copied.iter().all(is_archived), "{restarts}");
+        heal(&mut world);
+    }
+}

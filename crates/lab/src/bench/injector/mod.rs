@@ -412,7 +412,8 @@ impl Injector<'_> {
         match fault {
             Fault::Drop | Fault::Cut | Fault::Mute | Fault::Deaf | Fault::CutFromRoots => {
                 let ran = active.from.filter(|_| !active.was_stopped).map_or(0, |from| now() - from);
-                drops.prove(active.node, fault, active.dropped, ran)
+                let rest = if let Target::Depot(depot) = target { self.fleet.depots[depot].leeway() } else { 0 };
+                drops.prove(active.node, fault, active.dropped, ran - rest)
             }
             Fault::Pause => block_in_place(|| proof::paused(active.process)),
             Fault::Kill | Fault::Wipe | Fault::OldCopy | Fault::PowerLoss | Fault::Restore | Fault::Damage => {

@@ -171,7 +171,7 @@ impl Drops {
     }
 
     /// The kernel must hold the cut, and must have dropped more of the node's own packets than `before`, unless the node
-    /// can have had nothing to send in the time for which it `ran`.
+    /// can have had nothing to send in the time for which it `ran`. That leaves out what its `stale_after` lets it rest.
     pub fn prove(&self, node: usize, fault: Fault, before: u64, ran: Ms) -> Result<()> {
         if !self.in_force.include(&Cuts::of([(node, fault)].into_iter())) {
             bail!("the kernel has no such rule");
