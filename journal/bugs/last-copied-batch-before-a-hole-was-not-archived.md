@@ -15,6 +15,6 @@ Its 17 readings of 165.672 s were on a hub's disk, and the archive listed them a
 | Go by `copied_to`, which says that the millisecond is whole | Only on some hub's disk, and it leaps at the break |
 | One piece for the batch and all the hole | A piece is cut short where its fleet is unknown, and its `lost` would then lie outside it |
 
-**Test.** `all_that_was_copied_before_a_hole_is_archived`. No seed showed it, since the simulator excuses the archive every reading that a depot's disk has lost, whatever hubs hold. That judge is still as lax.
+**Test.** `all_that_was_copied_before_a_hole_is_archived`. No seed showed it, since the simulator excuses the archive every reading that a depot's disk has lost, whatever hubs hold. That judge has since [been made exact](other-hubs-copies-before-a-hole-were-not-archived.md).
 
 **Cost.** One more piece for each hole, and again whenever the hub tries to mend it. While such a depot stays away, `archived_to` stands just before that batch.

@@ -1,7 +1,7 @@
 # What was left of the harsh runs of 0.6
 
 This follows [the run at 40 hubs](the-harsh-run-of-0.6.md) and [those of epochs](../epochs.md#in-the-lab). **The record of the first had been deleted,** so its violations could not be read one by one.
-What is said of it comes from what was printed, from its plan, which the seed gives again, and from the simulator. It has not been run again.
+What is said of it comes from what was printed, from its plan, which the seed gives again, and from the simulator. It has since been [run again](#run-again).
 
 ## Late, or wrong
 
@@ -62,4 +62,15 @@ d0015's own log begins after its hole, so the checker lacks all that came before
 | The simulator lets fast starts add up (3010799) | It did so with a root in reach | Not if every hub has had a path since the start, with no loss or delay. Seed 3010799 still passes under 24 timings |
 
 We agree with that limit's proof: with no root in reach, a week off and a clock that is a week fast leave a depot with the same bytes. It does not cover starts that are each under 25 hours ahead, with a root in reach.
-Those add up too, and a depot could tell. That it [does not wait for a root then](../wrong-clock-at-boot.md#depots) is a choice. No seed draws it, and the judge would now fail one that did.
+Those add up too, and a depot could tell. That it [does not wait for a root then](../wrong-clock-at-boot.md#depots) is a choice. No seed draws it, and the judge would now fail one that did. It has since [been fixed](../bugs/fast-starts-added-up.md).
+
+## Run again
+
+Seed 7101, 40 hubs and 600 s, in release programs of b82cc27f, on a machine at a load of about 90. **Nothing was lost or misstated.** All 39,136,853 readings counted and were archived, and 1,693,053 rows and 12,288 excursions were checked.
+No `logged_at` was behind. Nor did any depot lack readings, as [d0168 once did](the-harsh-run-of-0.6.md#the-88-readings-of-d0168).
+
+| It failed for | Traced to |
+|---|---|
+| A mute of d0383 dropped no packet in 10.011 s | The lab. That depot has a `stale_after` of 40 s, and had nothing to send. The proof now allows for that |
+| d0838 was archived 205 s behind, once | Lateness. The archive had been away for 160 s. The depot was killed some seconds after its return, and under the limit took 18 s to be welcomed by another hub. Its first report had the old figure |
+| d1344 was stale from 12 s to 626 s | Lateness. It had a long backlog, and some hub was throttled for 95% of the run. It was stale before its log was damaged at 32 s, and that was repaired |

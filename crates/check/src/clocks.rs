@@ -35,7 +35,7 @@ pub fn check_receipts(
     }
 }
 
-/// While a depot's clock is wrong, its log goes by that clock at a start, and then by the roots' word, however late that comes. Only a timely
+/// A log that starts while its depot's clock is wrong goes by that clock, or by the roots' word, however late that comes. Only a timely
 /// word can tell it whether its clock was wrong before the next step, or after it. So there is no violation if it has had no path for one.
 fn judge_slow_log(depot: usize, at: Ms, watched: &Watched, faults: &Faults) -> Option<Kind> {
     let ended = || faults.of(Node::Depot(depot)).filter(|it| it.to <= at);
@@ -44,13 +44,10 @@ fn judge_slow_log(depot: usize, at: Ms, watched: &Watched, faults: &Faults) -> O
     let Some(&Outage { from, to, .. }) = wrong else { return Some(Kind::Clock) };
     let is_heard =
         |seen: &Sighting| !seen.source.stale && seen.source.covered_to > Some(to) && seen.from <= at - STALE_AFTER;
-    if !(to + GRACE..at + 1).step_by(100).any(|time| faults.is_owed(depot, time)) {
-        (start < Some(from)).then_some(Kind::ClockLate)
-    } else if watched.depots[depot].sightings.iter().any(is_heard) {
-        Some(Kind::Clock)
-    } else {
-        Some(Kind::ClockLate)
+    if start < Some(from) || watched.depots[depot].sightings.iter().any(is_heard) {
+        return Some(Kind::Clock);
     }
+    (to + GRACE..at + 1).step_by(100).any(|time| faults.is_owed(depot, time)).then_some(Kind::ClockLate)
 }
 
 /// Roots are held to the slack of a log time, but for the promise's while one has a wrong clock, or all have just started. The middle one of

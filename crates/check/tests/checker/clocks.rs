@@ -26,10 +26,10 @@ fn behind_at(second: Ms, faults: &[Outage], stale_until: usize) -> Vec<Kind> {
 fn a_log_that_started_behind_may_stay_so_only_until_its_depot_has_had_a_path() {
     let [start, cut] = [outage("d2", Fault::Kill, 40, 42), outage("d2", Fault::Cut, 40, 60)];
     let both = [start.clone(), cut.clone()];
-    assert_eq!([89, 91].map(|second| behind_at(second, &both, 62)), [vec![], vec![Clock]]);
-    assert_eq!(behind_at(91, &both, 100), [ClockLate], "it has had a path, and has not been heard");
-    assert_eq!(behind_at(89, std::slice::from_ref(&cut), 62), [ClockLate], "it started with a true clock");
-    assert_eq!(behind_at(89, &[start, cut, outage("d2", Fault::Kill, 50, 52)], 62), [Clock], "it has started again");
+    assert_eq!([89, 91].map(|second| behind_at(second, &both, 100)), [vec![], vec![ClockLate]]);
+    assert_eq!(behind_at(89, &both, 62), [Clock], "it has been heard");
+    assert_eq!(behind_at(89, std::slice::from_ref(&cut), 100), [Clock], "it started with a true clock");
+    assert_eq!(behind_at(89, &[start, cut, outage("d2", Fault::Kill, 50, 52)], 100), [Clock], "it has started again");
 }
 
 #[test]

@@ -414,16 +414,16 @@ fn a_slow_start_is_not_made_up_until_a_root_is_in_reach() {
     }
 }
 
-/// How far out its log is a minute after its clock has been put right, and then once its link is quick again.
-fn errors_over_a_slow_link(delay: Millis, deaf: bool, fault: Action) -> [Time; 2] {
+/// How far out its log is a minute after its clock has been set to this `error`, and then once its link is quick again.
+fn errors_over_a_slow_link(delay: Millis, [deaf, mute]: [bool; 2], fault: Action, error: Millis) -> [Time; 2] {
     let mut world = network();
     // On such a link a depot may turn stale early, which the judge allows only for a delay that is in the plan.
     world.has_own_checker = true;
     after(&mut world, Action::SetClock { node: Node::Root(0), error: 0 }, 0);
     after(&mut world, Action::Reboot { depot: 0, error: 0 }, 30_000);
-    after(&mut world, Action::Cut { node: DEPOT, other: None, delay: Some(delay), deaf, mute: false }, 1000);
+    after(&mut world, Action::Cut { node: DEPOT, other: None, delay: Some(delay), deaf, mute }, 1000);
     after(&mut world, fault, 120_000);
-    [(Action::SetClock { node: DEPOT, error: 0 }, 60_000), (Action::Mend { node: DEPOT }, 30_000)].map(
+    [(Action::SetClock { node: DEPOT, error }, 60_000), (Action::Mend { node: DEPOT }, 30_000)].map(
         |(action, millis)| {
             after(&mut world, action, millis);
             error_of_log(&world)
@@ -433,12 +433,16 @@ fn errors_over_a_slow_link(delay: Millis, deaf: bool, fault: Action) -> [Time; 2
 
 #[test]
 fn a_late_word_does_not_drag_back_a_true_log_while_its_clock_is_wrong() {
-    let errors = errors_over_a_slow_link(4000, false, Action::SetClock { node: DEPOT, error: -8000 });
+    let errors = errors_over_a_slow_link(4000, [false; 2], Action::SetClock { node: DEPOT, error: -8000 }, 0);
     assert!(errors.iter().all(|error| error.abs() <= 250), "{errors:?}");
 }
 
+/// In both runs a round trip takes 6 s, and the clock ends up 6 s ahead of the roots' word.
 #[test]
 fn a_log_that_starts_from_a_late_word_stays_behind_until_one_is_timely() {
-    let [slow, quick] = errors_over_a_slow_link(6000, true, Action::BootYearsOut { node: DEPOT, error: -EPOCH });
+    let boot = Action::BootYearsOut { node: DEPOT, error: -EPOCH };
+    let [slow, quick] = errors_over_a_slow_link(6000, [true, false], boot, 0);
     assert!((-6250..-2000).contains(&slow) && quick.abs() <= 250, "{slow} and {quick}");
+    let errors = errors_over_a_slow_link(6000, [false, true], boot, 6000);
+    assert!(errors.iter().all(|error| error.abs() <= 250), "{errors:?}");
 }
