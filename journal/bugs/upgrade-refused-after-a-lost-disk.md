@@ -48,3 +48,16 @@ So the only exact way known is 0.3.0's own state machine: 10,000 lines, and the 
 | Subtract. Sum each shared window over that generation's reports, up to the floor. Each neighbour's first step then stops at its cursor in the last of those, and is staged by itself, as a backlog is. The lost depot's sum and count are the difference, and its extremes may be the total's | A folder in which that hub had one generation from the snapshot to the loss. Others are still refused | A stop in each neighbour's welcome, which `staged_through` is, and a part that waits for them all |
 
 The first is the cheapest. There can be no proof that none exists, since the log has every fact.
+
+**Built: the earlier program replays its own log.** A backup would not do, as it needs a majority of the roots and an administrator's token. So the program gets a copy of one root's folder, with two things added to its log:
+a change that makes that root the only member, and 4,000 blank entries. It elects itself, applies everything and takes a snapshot, which is converted as any other. It runs on loopback, with keys that are made for it.
+
+It is tried only after a refusal, by a root that starts, by `up` and by `migrate`. The program is the package's, or the one in `nodes.json`, or is named with `--earlier`.
+
+| With the real 0.3.0 | Result |
+|---|---|
+| The samples of 0.2.0 and 0.3.0, which were refused | Converted in 0.7 s each |
+| Three roots under `up`, a depot wiped, and a window of 10 s that it shared. Then this release's `up`, with no flag | Answers after 4.5 s. All eight settled windows kept their values, and the open one settled |
+
+The tests have no such program. One of the group's shows that a lone copy saves all its entries, and one of real processes uses the snapshot that 0.3.0 took. The program of 0.2.0 was not tried.
+A folder whose program has been overwritten is still refused. To do without it would take a frozen copy of 0.3.0's root, with its types and queries.

@@ -17,6 +17,7 @@
 //! the member's tasks (`barrier`, `admission`, `checkup`, `recovery`, `roster`, `serve`), and `group` at the top.
 
 mod admission;
+mod alone;
 mod barrier;
 mod checkup;
 mod conversion;
@@ -53,6 +54,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use alone::LoneCopy;
 pub use conversion::{Older, convert};
 pub use data_dir::restore;
 pub use error::{Error, Unavailable};

@@ -223,7 +223,7 @@ pub(crate) fn create(path: &Path, Memory { header, entries }: &Memory) -> io::Re
     let write = || -> Result<(), redb::Error> {
         let database = settings().create(path)?;
         let transaction = database.begin_write()?;
-        transaction.open_table(HEADER)?.insert(VERSION, to_row(header).as_slice())?;
+        transaction.open_table(HEADER)?.insert(header.version, to_row(header).as_slice())?;
         for (index, entry) in entries {
             transaction.open_table(ENTRIES)?.insert(index, to_row(entry).as_slice())?;
         }

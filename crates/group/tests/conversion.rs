@@ -5,7 +5,7 @@ mod harness;
 use futures_util::future::join_all;
 use harness::{A_WHILE, Cluster, List, SNAPSHOT_EVERY, eventually};
 use redb::{Database, ReadableTable, TableDefinition};
-use tiertrack_group::Machine;
+use tiertrack_group::{LoneCopy, Machine};
 use tokio::time::{sleep, timeout};
 
 type Table<'a> = redb::Table<'a, u64, &'static [u8]>;
@@ -147,5 +147,21 @@ async fn a_state_from_an_earlier_stop_or_a_damaged_one_is_passed_over_for_the_lo
         std::fs::write(&file, if is_damaged { last } else { earlier }).unwrap();
         make_older(&cluster, "r1");
         assert_eq!(left_to_convert(&cluster, "r1"), (vec![], 4));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_copy_of_one_of_three_members_saves_a_state_with_all_of_its_entries() {
+    for length in [2, 2 * SNAPSHOT_EVERY + 3] {
+        let (mut cluster, mut alone) = (Cluster::started(3).await, Cluster::stopped(1));
+        let (list, name) = (cluster.grow_to(length).await, alone.names[0].clone());
+        cluster.expect_everywhere(&list).await;
+        cluster.stop_all().await;
+        let copy = LoneCopy::of(&cluster.data(&cluster.names[1]), &alone.data(&name), &name, SNAPSHOT_EVERY).unwrap();
+        assert!(copy.state().unwrap().is_none());
+        alone.trust_disks = true;
+        alone.start(&name);
+        let state = eventually(async || copy.state().unwrap()).await;
+        assert_eq!(List::restore(&state).unwrap().numbers(), list);
     }
 }

@@ -264,8 +264,8 @@ impl Replay {
         self.beyond_recall.extend(std::mem::take(&mut self.trails).hand_over(&mut self.state));
         if !self.beyond_recall.is_empty() {
             return Err(Error::new(format!(
-                "since its last snapshot {}, so depots cannot send again all that was counted. Nothing has been changed. Run \
-                 the earlier release once more, take a backup, and give that to `tiertrack migrate`. Or accept the loss, with \
+                "since its last snapshot {}, so depots cannot send again all that was counted. Nothing has been changed. Give \
+                 the earlier release's program to `tiertrack migrate --earlier PROGRAM`, or a backup that it has taken. Or accept the loss, with \
                  `tiertrack migrate --call-it-a-restore` on this root's data folder",
                 Vec::from_iter(self.beyond_recall.iter().map(String::as_str)).join(", and ")
             )));

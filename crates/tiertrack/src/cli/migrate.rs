@@ -25,6 +25,10 @@ pub struct Args {
     tls: Option<PathBuf>,
     #[command(flatten)]
     tokens: backup::TokenArgs,
+    /// For a root's folder of 0.2.0 or 0.3.0 that is refused: that release's program, to replay it with. By default, the one that
+    /// `up` last ran there, or that the package has kept.
+    #[arg(long, value_name = "PROGRAM", requires = "path", conflicts_with_all = ["name", "call_it_a_restore"])]
+    earlier: Option<PathBuf>,
     // Ends a 503 that would otherwise last until the last depot is back. Off because coverage then moves back for the depots
     // that are still away. Turn it on when one of them cannot be upgraded or reached soon. See journal/migrating-a-folder.md.
     /// Let coverage move back to a root's last snapshot, and wait for no depot. With no PATH, end the wait of running roots, or accept their epoch.
@@ -44,7 +48,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let Some(path) = args.path.clone() else { return tell_running_roots(&args) };
-    let Args { name, data, tls, tokens, call_it_a_restore, .. } = args;
+    let Args { name, data, tls, tokens, call_it_a_restore, earlier, .. } = args;
     let is_folder = path.metadata().with_context(|| format!("cannot read {}", path.display()))?.is_dir();
     match (is_folder, name.zip(data).zip(tls)) {
         (false, Some(((name, data), tls))) => backup::restore(backup::RestoreArgs {
@@ -58,7 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }),
         (false, None) => bail!("a backup needs --name, --data and --tls, for the root that is to hold it"),
         (true, Some(_)) => bail!("a folder is converted where it is, so leave out --name, --data and --tls"),
-        (true, None) => convert_folder(&path, call_it_a_restore),
+        (true, None) => convert_folder(&path, call_it_a_restore, earlier),
     }
 }
 
@@ -84,8 +88,15 @@ fn stop_waiting(client: &ClientArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn convert_folder(path: &Path, as_restore: bool) -> anyhow::Result<()> {
+fn convert_folder(path: &Path, as_restore: bool, earlier: Option<PathBuf>) -> anyhow::Result<()> {
     let network = Folder::new(path)?;
+    if let Some(program) = &earlier {
+        ensure!(root::earlier::can_help(program), "{} is not the program of 0.2.0 or 0.3.0", program.display());
+    }
+    let earlier = earlier.or_else(|| network.earlier_program()).filter(|_| !as_restore);
+    let convert_root = |data: &Path| {
+        earlier.as_ref().map_or_else(|| root::convert(data, as_restore), |it| root::earlier::convert(data, it))
+    };
     if !network.plan_file().exists() {
         let kind = Kind::of(path)?;
         ensure!(
@@ -93,14 +104,14 @@ fn convert_folder(path: &Path, as_restore: bool) -> anyhow::Result<()> {
             "{} holds no root's or depot's data; a hub's needs no migration",
             path.display()
         );
-        return convert_node(path, kind, as_restore);
+        return convert_node(path, kind, convert_root);
     }
     let _lock = network.lock()?;
     let nodes = entries(&path.join("data"))?.into_iter().map(|node| Ok((Kind::of(&node)?, node)));
     let mut nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
     // Roots come first, so that if one is refused, the earlier release can still run the depots.
     nodes.sort();
-    nodes.iter().try_for_each(|(kind, node)| convert_node(node, *kind, as_restore))
+    nodes.iter().try_for_each(|(kind, node)| convert_node(node, *kind, convert_root))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -128,9 +139,9 @@ fn entries(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
     list().with_context(|| format!("cannot read {}", folder.display()))
 }
 
-fn convert_node(folder: &Path, kind: Kind, as_restore: bool) -> anyhow::Result<()> {
+fn convert_node(folder: &Path, kind: Kind, convert_root: impl Fn(&Path) -> anyhow::Result<bool>) -> anyhow::Result<()> {
     let converted = match kind {
-        Kind::Root => root::convert(folder, as_restore),
+        Kind::Root => convert_root(folder),
         Kind::Depot => tiertrack_migrate::depot::open(folder).map(|(_, was_older)| was_older).map_err(Into::into),
         Kind::Nothing => return Ok(()),
     };

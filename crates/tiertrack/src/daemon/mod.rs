@@ -7,3 +7,8 @@ pub mod hub;
 mod page;
 pub mod root;
 mod sensors;
+
+/// The earlier release's program, if a package has replaced it. `packaging/debian/preinst` keeps it there.
+pub fn kept_program() -> Option<std::path::PathBuf> {
+    std::env::current_exe().ok()?.parent()?.join("../lib/tiertrack/earlier").canonicalize().ok()
+}

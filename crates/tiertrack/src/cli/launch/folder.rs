@@ -9,6 +9,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Network, Plan, Site};
+use crate::daemon::root::earlier;
 use crate::files::{self, Readers};
 use crate::pki::{self, Authority, DEFAULT_DAYS, Peer, Role};
 
@@ -91,6 +93,19 @@ impl Folder {
     /// The network that was last started or planned here, if any.
     pub fn network(&self) -> anyhow::Result<Option<Network>> {
         read_json(&self.network_file())
+    }
+
+    /// A program of 0.2.0 or 0.3.0: the one that last ran here, or that the package has kept. It is never one that came with this
+    /// folder, or that another user has named.
+    pub fn earlier_program(&self) -> Option<PathBuf> {
+        let is_own = self.network_file().metadata().is_ok_and(|it| it.uid() == rustix::process::geteuid().as_raw());
+        let network: Option<serde_json::Value> =
+            fs::read(self.network_file()).ok().and_then(|it| serde_json::from_slice(&it).ok());
+        let last = network.filter(|_| is_own).and_then(|it| it["nodes"][0]["command"][0].as_str().map(PathBuf::from));
+        let last = last
+            .and_then(|it| it.canonicalize().ok())
+            .filter(|it| self.0.canonicalize().is_ok_and(|own| !it.starts_with(own)));
+        last.into_iter().chain(crate::daemon::kept_program()).find(|it| earlier::can_help(it))
     }
 
     pub(super) fn publish(&self, network: &Network) -> anyhow::Result<()> {

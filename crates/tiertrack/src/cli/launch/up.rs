@@ -16,8 +16,8 @@ use super::plan::{members, read_fleet};
 use super::ports::Ports;
 use super::supervisor::Supervisor;
 use super::{Folder, Network, Plan, Site};
-use crate::daemon::root::kept_time;
 use crate::daemon::root::vault::{keep_apart, make_folder};
+use crate::daemon::root::{earlier, kept_time};
 use crate::node;
 use crate::pki::Role;
 use crate::workload::generate::Workload;
@@ -137,6 +137,12 @@ impl Launch {
         let folder = Folder::new(args.plan.as_ref().unwrap_or(&args.data))?;
         ensure!(args.plan.is_none() || folder.path() != state.path(), "--data and --plan must be different folders");
         let lock = state.lock()?;
+        if let Some(program) = state.earlier_program() {
+            let nodes = folder.plan()?.into_iter().flat_map(|plan| plan.nodes(&program, &folder, &state));
+            nodes
+                .filter(|it| it.role == Role::Root)
+                .try_for_each(|it| earlier::convert(&it.data, &program).map(drop))?;
+        }
         unless_missing(fs::remove_file(state.network_file()))?;
         let mut ports = Ports::default();
         let plan = match &args.fleet {

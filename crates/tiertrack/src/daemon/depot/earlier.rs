@@ -3,7 +3,7 @@
 //! A depot speaks only to hubs of its own wire version. So that packages can go out over weeks, ours keeps the program that it
 //! replaces. The folder is converted only once a hub has taken this release's handshake, and from then on that program is not run.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 use std::{env, fs, io};
@@ -20,8 +20,6 @@ use crate::link::{Dialer, Remote};
 use crate::node::{self, NodeArgs};
 use crate::pki::Role;
 
-/// From the folder that this program is in. `packaging/debian/preinst` puts it there.
-const PROGRAM: &str = "../lib/tiertrack/earlier";
 /// An empty file that says that this release has taken over. The note says so too, but may be damaged, or unsaved on a full disk.
 /// The wire version ends its name, since the release before left one too.
 const MARKER: &str = "taken-over";
@@ -43,7 +41,9 @@ pub(super) enum Outcome {
 /// Returns at once unless there is an earlier program, and a folder that it can still run on.
 pub(super) fn run_until_upgraded(node: &NodeArgs, hubs: &[Remote]) -> anyhow::Result<Outcome> {
     let marker = node.data.join(format!("{MARKER}-{}", tiertrack_protocol::wire::VERSION));
-    let Some(program) = program().filter(|_| !marker.exists()) else { return Ok(Outcome::TakeOver) };
+    let Some(program) = crate::daemon::kept_program().filter(|_| !marker.exists()) else {
+        return Ok(Outcome::TakeOver);
+    };
     if !tiertrack_migrate::depot::is_converted(&node.data) && run(&program, node, hubs)? == Outcome::Stopped {
         return Ok(Outcome::Stopped);
     }
@@ -79,10 +79,6 @@ fn run(program: &Path, node: &NodeArgs, hubs: &[Remote]) -> anyhow::Result<Outco
         }
         Ok(outcome)
     })
-}
-
-fn program() -> Option<PathBuf> {
-    env::current_exe().ok()?.parent()?.join(PROGRAM).canonicalize().ok()
 }
 
 fn spawn(program: &Path) -> io::Result<Child> {

@@ -15,6 +15,7 @@ mod alertmanagers;
 pub mod api;
 pub mod backup;
 mod change;
+pub mod earlier;
 mod effort;
 mod events;
 mod feed;
@@ -128,6 +129,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crate::heap::keep_small(8);
     let consensus = runtime("consensus", 2)?;
     let general = runtime("api", std::thread::available_parallelism()?.get().min(MOST_API_THREADS))?;
+    let data = args.node.data.clone();
     let outcome = general.block_on(serve(args, &consensus));
     general.shutdown_background();
     consensus.shutdown_background();
@@ -135,6 +137,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Err(error) if matches!(error.downcast_ref(), Some(tiertrack_group::Error::Restart(_))) => {
             tracing::error!("{error}");
             std::thread::sleep(PAUSE_BEFORE_RESTART);
+            Err(restart()).context("cannot start again")
+        }
+        Err(error) if matches!(error.downcast_ref(), Some(tiertrack_group::Error::Unconvertible { .. })) => {
+            earlier::convert(&data, &super::kept_program().filter(|it| earlier::can_help(it)).ok_or(error)?)?;
             Err(restart()).context("cannot start again")
         }
         outcome => outcome,

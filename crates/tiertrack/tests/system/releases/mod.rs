@@ -4,6 +4,7 @@
 //! Those files must never be changed. If a test here fails, teach the program to read them. `packaging/freeze` adds the
 //! sample of a new release.
 
+mod earlier_program;
 mod early_package;
 mod from_hubs;
 mod harm;
