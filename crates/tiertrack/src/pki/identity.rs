@@ -22,6 +22,7 @@ use rustls::{ClientConfig, CommonState, HandshakeKind, RootCertStore, ServerConf
 use tiertrack_query::Time;
 
 use super::authority::{read_text, write};
+use super::notary::Signers;
 use super::tickets::Tickets;
 use super::verify::{Expect, Leniency};
 use super::{
@@ -79,6 +80,8 @@ struct Loaded {
     issuers: Arc<[CertificateDer<'static>]>,
     damage: Option<Arc<str>>,
     tickets: Arc<Tickets>,
+    /// Those that these authorities have been found to vouch for.
+    signers: Arc<Signers>,
 }
 
 impl Identity {
@@ -140,6 +143,10 @@ impl Identity {
     pub(super) fn holder_and_key(&self) -> (Peer, CertifiedKey) {
         let Loaded { holder, key, .. } = self.current();
         (holder, key)
+    }
+
+    pub(super) fn signers(&self) -> Arc<Signers> {
+        self.current().signers
     }
 
     /// What is wrong with its files, if they cannot be read or do not fit together.
@@ -354,6 +361,7 @@ fn read(folder: &Path, role: Role, name: &str, provider: &CryptoProvider) -> Res
         issuers,
         damage: None,
         tickets: Arc::default(),
+        signers: Arc::default(),
     };
     if let Err(why) = check_fit(folder, &loaded) {
         loaded.damage = Some(report_damage(&why));
@@ -402,6 +410,7 @@ fn stand_in(role: Role, name: &str, provider: &CryptoProvider, damage: Arc<str>)
         issuers: Arc::default(),
         damage: Some(damage),
         tickets: Arc::default(),
+        signers: Arc::default(),
     })
 }
 

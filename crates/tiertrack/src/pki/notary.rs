@@ -1,7 +1,10 @@
 //! A node signs with the key of its certificate, so that a hub can pass its words on, or keep them, and cannot make any up.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
+use parking_lot::RwLock;
+use ring::digest::{SHA256, digest};
 use ring::signature::{ED25519, UnparsedPublicKey};
 use rustls::pki_types::CertificateDer;
 use rustls::{RootCertStore, SignatureScheme};
@@ -9,6 +12,35 @@ use tiertrack_protocol::signing::{Author, Hash, NoKey, Notary, Purpose, Signatur
 
 use super::verify::Expect;
 use super::{Error, Identity, Peer, Role, parse_authorities, public_key};
+
+/// A hub checks its own depots and those of the two hubs that it watches. So many take about 5 MB.
+const MOST_SIGNERS: usize = 32_768;
+
+/// A certificate's holder and key.
+type Signer = (Peer, [u8; 32]);
+
+/// Each chain that has been checked, by its hash. Checking one is half the cost of checking a signature.
+///
+/// A signer's certificate may have ended, and its callers see to revocation. So only a change of authorities can outdate these.
+#[derive(Default)]
+pub(super) struct Signers(RwLock<HashMap<Vec<u8>, Signer>>);
+
+impl Signers {
+    fn find(&self, signer: &[u8], recognise: impl Fn(&[CertificateDer]) -> Option<Peer>) -> Option<Signer> {
+        let hash = digest(&SHA256, signer);
+        if let Some(known) = self.0.read().get(hash.as_ref()) {
+            return Some(known.clone());
+        }
+        let chain = chain_in(signer)?;
+        let found = (recognise(&chain)?, public_key(&chain[0])?);
+        let mut known = self.0.write();
+        if known.len() >= MOST_SIGNERS {
+            known.clear();
+        }
+        known.insert(hash.as_ref().to_vec(), found.clone());
+        Some(found)
+    }
+}
 
 /// No message of TLS and no certificate begins like this.
 fn statement(Purpose(purpose): Purpose, hash: &Hash) -> Vec<u8> {
@@ -36,16 +68,17 @@ impl Notary for Identity {
     }
 
     fn has_signed(&self, author: Author, purpose: Purpose, hash: &Hash, signature: &Signature) -> bool {
-        has_signed(|chain| self.recognise(chain).ok(), author, (purpose, hash), signature)
+        let signer = self.signers().find(&signature.signer, |chain| self.recognise(chain).ok());
+        has_signed(signer, author, (purpose, hash), signature)
     }
 }
 
 /// Knows depots' signatures, and has no key. It is for a command that reads the archive.
-pub struct Auditor(Arc<RootCertStore>);
+pub struct Auditor(Arc<RootCertStore>, Signers);
 
 impl Auditor {
     pub fn new(authorities: &str) -> Result<Auditor, Error> {
-        Ok(Auditor(parse_authorities(authorities)?.into()))
+        Ok(Auditor(parse_authorities(authorities)?.into(), Signers::default()))
     }
 }
 
@@ -62,30 +95,29 @@ impl Notary for Auditor {
         let expect = Expect { name: None, ..Expect::node(self.0.clone(), Role::Depot, "") };
         let recognise =
             |chain: &[CertificateDer]| expect.check_chain(chain, 0).ok().and(Peer::from_certificate(&chain[0]));
-        has_signed(recognise, author, (purpose, hash), signature)
+        has_signed(self.1.find(&signature.signer, recognise), author, (purpose, hash), signature)
     }
 }
 
 fn has_signed(
-    recognise: impl Fn(&[CertificateDer]) -> Option<Peer>,
+    signer: Option<Signer>,
     author: Author,
     (purpose, hash): (Purpose, &Hash),
     signature: &Signature,
 ) -> bool {
-    let Some(chain) = chain_in(&signature.signer) else { return false };
-    let is_author = |holder: &Peer| match author {
+    let Some((holder, key)) = signer else { return false };
+    let is_author = match author {
         Author::Root => holder.role == Role::Root,
         Author::Depot(name) => holder.role == Role::Depot && holder.name == name,
     };
-    let is_signed_by =
-        |key| UnparsedPublicKey::new(&ED25519, key).verify(&statement(purpose, hash), &signature.bytes).is_ok();
-    recognise(&chain).is_some_and(|holder| is_author(&holder) && holder.serial == signature.serial)
-        && public_key(&chain[0]).is_some_and(is_signed_by)
+    is_author
+        && holder.serial == signature.serial
+        && UnparsedPublicKey::new(&ED25519, key).verify(&statement(purpose, hash), &signature.bytes).is_ok()
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::{Authority, CERT_FILE};
+    use super::super::{Authority, CA_FILE, CERT_FILE, KEY_FILE};
     use super::*;
 
     #[test]
@@ -114,5 +146,12 @@ mod tests {
         assert_eq!(passes_as(&depot), [false, true, false]);
         assert_eq!(passes_as(&hub), [false; 3]);
         assert_eq!(passes_as(&node("theirs", Role::Root, "n")), [false; 3]);
+
+        node("theirs", Role::Hub, "n");
+        for file in [CA_FILE, CERT_FILE, KEY_FILE] {
+            let [from, to] = ["theirs-hub", "ours-hub"].map(|own| folder.path().join(own).join(file));
+            std::fs::rename(from, to).unwrap();
+        }
+        assert_eq!(passes_as(&depot), [false; 3], "a signer is not remembered past its authority");
     }
 }
