@@ -7,6 +7,7 @@ use tiertrack_query::{Span, Spans};
 use crate::Hub;
 use crate::depots::index::MemberIndex;
 use crate::indexed::ALL_TIME;
+use crate::neighbours::LEAST_DEALT;
 use crate::uplink::schedule::Burst;
 
 use tiertrack_protocol::intervals::merge_into;
@@ -47,7 +48,8 @@ impl Hub {
             self.arrivals.peers.get(from) == Some(count)
                 || (prompt[from] > 0 && self.arrivals.prompt_peers.get(from) == prompt.get(from))
         };
-        let is_part = |group @ (_, &count)| count > 1 && !is_whole(group);
+        let may_be_whole = |from| self.arrivals.peers.get(from).is_none_or(|&peers| peers < LEAST_DEALT);
+        let is_part = |group @ (from, &count)| count > 1 && may_be_whole(from) && !is_whole(group);
         let is_patient = can_wait && !groups.iter().all(is_whole);
         let is_complete = !self.is_expecting() && (is_patient || !groups.iter().any(is_part));
         let due = self.arrivals.burst.due_at(is_complete, is_patient).unwrap_or(Mono::NEVER);

@@ -50,7 +50,13 @@ impl State {
 
     /// After an adoption, allowance follows the cells that are `gone` from the source. That of those which the two have `in_common` has
     /// to be shrunk out of it, if it is live, or stays with it.
-    pub(super) fn hand_over_allowance(&mut self, from: CohortId, to: CohortId, gone: &[Cell], in_common: Vec<Cell>) {
+    pub(super) fn hand_over_allowance(
+        &mut self,
+        from: CohortId,
+        to: CohortId,
+        gone: &[Cell],
+        mut in_common: Vec<Cell>,
+    ) {
         let changed = self.cohort(to).grants.issue();
         for (cell, old) in self.cohort(from).grants.close(gone) {
             let shared = self.rule(cell).is_some_and(Rule::is_shared);
@@ -69,6 +75,12 @@ impl State {
             if target != grant && (shared || self.is_below_top(cell, grant) || !self.is_wide(cell)) {
                 self.unsettled.insert(cell);
             }
+        }
+        // A source that is down can give up none of a shared cell, and its last adopter gets it all. So there is nothing to hurry for.
+        if !self.is_live(&self.cohorts[&from]) {
+            let shared =
+                Vec::from_iter(in_common.extract_if(.., |&mut cell| self.rule(cell).is_some_and(Rule::is_shared)));
+            self.unsettled.extend(shared);
         }
         // The adopter's next report must not spend again what the source still holds, so this cannot wait for a tick.
         let (wide, narrow): (Vec<Cell>, _) = in_common.into_iter().partition(|&cell| self.is_wide(cell));
