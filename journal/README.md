@@ -181,6 +181,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A hub of thousands of depots](a-large-hub.md)
 - [A large hub staggers its welcomes, and keeps its sums](a-hubs-running-cost.md)
 - [No move for being late when everyone is](congestion.md)
+- [A busy hub keeps its depots](busy-hubs.md)
 - [The root's cost follows what changed](a-roots-running-cost.md)
 - [Making a change cost what it touches](cost-follows-the-change.md)
 - [Editing a fleet by its difference](editing-by-difference.md)

@@ -1,6 +1,6 @@
 # No move for being late when everyone is
 
-**Status.** It stands.
+**Status.** It stands. [A later entry](busy-hubs.md) deals with one hub that is late alone.
 
 **Problem.** On starved machines, and after an outage of the whole country, the root moved depots that nothing could help, and the moves added to the load. Two cases in the simulator were listed as known issues.
 

@@ -21,6 +21,7 @@ mod history;
 mod hostile_neighbours;
 mod indexed;
 mod inquiries;
+mod load;
 mod neighbours;
 mod past;
 mod relay;
@@ -59,6 +60,7 @@ pub use self::fetch::{LookedUp, Rebuild, WalkId};
 use self::history::KeptHistory;
 use self::indexed::ALL_TIME;
 use self::inquiries::PendingInquiry;
+pub use self::load::SignOfLife;
 pub use self::neighbours::{hubs_in_order, to_watch, watchers_of};
 use self::relay::Relay;
 pub use self::uplink::Minute;
@@ -155,6 +157,7 @@ pub struct Hub {
     allowances: Allowances,
     subtotals: cohort::subtotals::Subtotals,
     schedule: Schedule,
+    load: load::Load,
     inquiries: Vec<PendingInquiry>,
     relay: Relay,
     enrolment: Enrolment,
@@ -213,6 +216,7 @@ impl Hub {
             allowances: Allowances::default(),
             subtotals: Default::default(),
             schedule: Schedule::default(),
+            load: load::Load::default(),
             inquiries: Vec::new(),
             relay: Relay::default(),
             enrolment: Enrolment::default(),
@@ -315,6 +319,7 @@ impl Hub {
         (self.clock, self.wall) = (now.mono + self.offset, now.wall);
         self.rooted_at = self.uplink.rooted_at(self.clock).unwrap_or(self.rooted_at);
         self.chores.inbox.note_time(self.clock);
+        self.load.begin(self.beat(), self.chores.inbox.stalled_at().map(|at| self.clock - at));
     }
 
     pub fn step(&mut self, now: Now, event: Event) -> Effects {
@@ -346,6 +351,7 @@ impl Hub {
                 self.hurry_depots();
             }
         }
+        self.say_if_busy();
         // Without spare budget the link is free only just before a report. With it, reports go first.
         if !self.has_spare_budget() {
             self.send_enrolment();

@@ -296,6 +296,9 @@ pub struct HubStatus {
     pub hub: String,
     pub connected: bool,
     pub throttled: bool,
+    /// It is alive, and short of processor time. It keeps its depots unless they are about to be stale, and is sent no more.
+    #[serde(default)]
+    pub busy: bool,
     /// How many depots it speaks for now.
     pub depots: usize,
     pub bytes_per_s: f64,

@@ -87,7 +87,7 @@ impl Credit {
                 (self.reports, self.reported_with) = ([cost, self.reports[0]], self.granted);
             }
             // These may overtake a held message, and must not leave it short.
-            HubToRoot::Unheard(_) | HubToRoot::Unlisted(_) | HubToRoot::Elapsed(..) => {
+            HubToRoot::Unheard(_) | HubToRoot::Unlisted(_) | HubToRoot::Elapsed(..) | HubToRoot::Working => {
                 self.needed = self.needed.saturating_add(cost)
             }
             _ => {}

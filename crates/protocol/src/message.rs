@@ -425,6 +425,10 @@ pub enum HubToRoot {
     KnowsOfLater,
     /// Asks for up to so many bytes of [`RootHeartbeat::bulk`]. One grant answers it.
     WantBulk(u64),
+    /// The hub is short of time, so its depots' reports may be waiting to be read. It says so once in each such beat.
+    Busy,
+    /// The hub is in the middle of a long step, and still computing. Another of its threads says so for it.
+    Working,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

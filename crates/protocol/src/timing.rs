@@ -83,6 +83,10 @@ pub const LEADERLESS: Duration = secs(3);
 pub const WATCH_EVERY: Duration = millis(300);
 pub const WATCH_SILENCE: Duration = millis(600);
 pub const PROBE_SILENCE: Duration = WIRED_LOSS.times(2);
+/// A hub that is computing gives a sign of life once a step has lasted this long, or at most twice that, and then this often. Each
+/// earns it an [`ANSWER`], so there is room for a poll that is late.
+pub const LONG_STEP: Duration = millis(125);
+pub const SIGN_OF_LIFE_EVERY: Duration = ANSWER.minus(LONG_STEP.times(3));
 /// While the leader is behind, a hub may be silent for this long, since moves would add to the leader's work. By then its
 /// depots are stale.
 pub const SILENCE_WHILE_BEHIND: Duration = STALE_AFTER;
@@ -96,6 +100,8 @@ pub const HOME_FIRST_WHEN_STALE: Duration = secs(4);
 pub const HOME_FIRST_IN_A_CROWD: Duration = HOME_FIRST_WHEN_STALE.times(3);
 /// How long a hub must have been well before its depots are sent back to it.
 pub const STEADY: Duration = secs(15);
+/// A hub that has had more work than it could do is given its depots back gradually for this long.
+pub const OVERLOAD_REMEMBERED: Duration = secs(300);
 /// Work that can wait for spare budget goes ahead without it after this long.
 pub const LONGEST_WAIT_FOR_SPARE: Duration = secs(60);
 
@@ -106,10 +112,21 @@ impl Tuning {
         spacing.time(self.beat) + GATHER + WIRED_LOSS
     }
 
-    /// A depot whose last confirmation is this old when its hub reports is overdue. One missed beat makes it `beat` plus
+    /// A depot whose last confirmation is this old when its hub makes a report is overdue. One missed beat makes it `beat` plus
     /// at most [`GATHER`] old, which is tolerated, and two make it twice `beat`. It is 3.3 s by default.
     pub fn depot_overdue(self) -> Duration {
         self.beat + (GATHER + self.beat) / 2
+    }
+
+    /// A hub that works for this long in a beat is busy. Reports all come at its start, so with much more the last would be overdue
+    /// before they were read. It is 1.1 s by default.
+    pub fn busy_after(self) -> Duration {
+        self.depot_overdue() - self.beat - WIRED_LOSS
+    }
+
+    /// A hub is taken to be busy for this long after it has said so, which it does once in a beat.
+    pub fn busy_for(self) -> Duration {
+        2 * self.beat
     }
 }
 

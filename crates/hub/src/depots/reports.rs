@@ -22,7 +22,7 @@ impl Hub {
         let is_overdrawn = charged.transpose()? == Some(false) && pieces.is_none();
         let pieces = if is_overdrawn { Some(Items::take_from(&mut report)) } else { pieces };
         let (today, time) = (self.uplink.heartbeat().map_or(0, |it| it.today), report.cursor.time);
-        let is_holding = report.behind;
+        let (is_holding, is_busy) = (report.behind, self.is_busy());
         let link = self.links.get_mut(&conn).expect("the caller found it");
         let member = link.depot().and_then(|depot| Some((depot, self.members.get_mut(&depot)?)));
         let (depot, member) = member.ok_or("it is not a member")?;
@@ -37,8 +37,9 @@ impl Hub {
             self.past.settle(depot, entries);
         }
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
+        // A busy hub is given a beat more, and another report would only make it busier.
         let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
-        let is_straggler = self.schedule.has_had_turn(beat) && told_confirmed.is_some_and(missed_beat);
+        let is_straggler = !is_busy && self.schedule.has_had_turn(beat) && told_confirmed.is_some_and(missed_beat);
         // The beat's own report may have crossed with a hurry, and been taken for the answer to it.
         let is_hurried = link.session.has_reported_in(beat) && clock - link.session.prompted_at() < self.tuning.beat;
         let is_awaited = link.stage() == Stage::Opened || is_hurried || is_straggler;

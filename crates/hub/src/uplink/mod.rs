@@ -8,6 +8,7 @@
 
 pub mod bulk;
 pub mod schedule;
+mod signs;
 mod spacing;
 mod spreading;
 mod unlisted;

@@ -24,6 +24,8 @@ enum Case {
     Relabel,
     /// The large hub dies.
     Kill,
+    /// Hubs' work takes time, and the large hub has more than it can do for 20 s.
+    Overload,
 }
 
 #[derive(clap::Args)]
@@ -38,6 +40,7 @@ impl Case {
             Case::Query => &["--fault", "query"],
             Case::Relabel => &["--fault", "relabel"],
             Case::Kill => &["--fault", "kill"],
+            Case::Overload => &["--fault", "overload", "--effort", "100"],
         }
     }
 
@@ -49,6 +52,7 @@ impl Case {
             Case::Query => &[2, 0, 18_800_000, 503_000, 2_960_000, 12, 133_000, 2160],
             Case::Relabel => &[0, 0, 18_200_000, 650_000, 3_270_000, 162, 150_000, 19_300],
             Case::Kill => &[3, 3570, 26_800_000, 4_610_000, 7_890_000],
+            Case::Overload => &[0, 0, 39_000_000, 600_000, 6_100_000],
         }
     }
 }

@@ -5,6 +5,7 @@
 //! the last word.
 
 mod control_room;
+mod effort;
 mod estimates;
 mod incidents;
 mod lags;
@@ -54,6 +55,9 @@ pub struct Args {
     /// Runs the excursion rules in this file, which is written as `rules.toml` is. By default there are none.
     #[arg(long, value_name = "FILE")]
     rules: Option<std::path::PathBuf>,
+    /// After the warm-up, hubs' work takes time: this percentage of what it took in the national fleet. Their hosts steal cores now and then.
+    #[arg(long, value_name = "PERCENT", required_if_eq("fault", "overload"))]
+    effort: Option<u64>,
     /// Happens half way through.
     #[arg(long)]
     fault: Option<Fault>,
@@ -135,6 +139,16 @@ mod tests {
         assert!(filtered.share < 0.8 * exact.share, "{} against {}", filtered.share, exact.share);
         assert!(filtered.held == 0 && filtered.oldest < 3000);
         assert_eq!(filtered.share, run("adaptive").share, "a run repeats exactly");
+    }
+
+    /// Every hub is about as busy as the national fleet's largest, and the first has more than it can do for a while.
+    #[test]
+    fn overload_dies_away() {
+        for seed in 1..=3 {
+            let Outcome { moves, calm_for, oldest, .. } =
+                outcome(&format!("--hubs 4 --seconds 60 --effort 4500 --fault overload --seed {seed}"));
+            assert!(moves <= 75 && calm_for >= 30_000 && oldest < 10_000, "{seed}: {moves}, {calm_for}, {oldest}");
+        }
     }
 
     #[test]

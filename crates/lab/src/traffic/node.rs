@@ -6,11 +6,13 @@ use std::sync::{Arc, Mutex};
 use tiertrack::workload::sensors::DepotTrace;
 use tiertrack_depot::{Depot, Incoming};
 use tiertrack_hub::Hub;
+use tiertrack_protocol::timing::{LONG_STEP, SIGN_OF_LIFE_EVERY};
 use tiertrack_protocol::{Conn, Effect, Effects, Event, Now, Peer, Route, Traffic};
 use tiertrack_query::{Log, MemoryLog, Millis, Time};
 use tiertrack_root::{Change, Command, Solo, State};
 
 use super::control_room::ControlRoom;
+use super::effort::Effort;
 use super::parts::Taps;
 use super::tape::Tape;
 
@@ -28,8 +30,9 @@ pub fn route(name: &str) -> Route {
     Route { name: name.to_owned(), address: String::new() }
 }
 
-pub fn depot_config(hubs: &[String], home: usize, boot: u64) -> tiertrack_depot::Config {
-    let hubs = hubs[home..].iter().chain(&hubs[..home]).map(|hub| route(hub)).collect();
+/// With its `hubs` in the order that it tries them.
+pub fn depot_config<'a>(hubs: impl Iterator<Item = &'a String>, boot: u64) -> tiertrack_depot::Config {
+    let hubs = hubs.map(|hub| route(hub)).collect();
     tiertrack_depot::Config { hubs, boot, retention: Millis::MAX, longest_for: 0, look_back: Default::default() }
 }
 
@@ -90,9 +93,12 @@ pub struct Node {
     pub effects: Vec<(Millis, Effect)>,
     pub taps: Option<Taps>,
     pub work: Work,
+    /// Without it, work takes no time.
+    pub effort: Option<Effort>,
     /// In order of time.
     inbox: VecDeque<(Millis, Arrival)>,
     wake_at: Millis,
+    busy_until: Millis,
 }
 
 impl Node {
@@ -106,8 +112,10 @@ impl Node {
             effects: Vec::new(),
             taps,
             work: Work::default(),
+            effort: None,
             inbox: VecDeque::new(),
             wake_at: 0,
+            busy_until: 0,
         }
     }
 
@@ -142,13 +150,14 @@ impl Node {
     pub fn due_at(&self) -> Millis {
         let read_at = if let Machine::Depot(_, _, at) = self.machine { at } else { Millis::MAX };
         let arrival = self.inbox.front().map_or(Millis::MAX, |first| first.0);
-        if self.is_dead { Millis::MAX } else { read_at.min(arrival).min(self.wake_at).max(self.paused_until) }
+        let free_at = self.paused_until.max(self.busy_until);
+        if self.is_dead { Millis::MAX } else { read_at.min(arrival).min(self.wake_at).max(free_at) }
     }
 
     pub fn run_until(&mut self, end: Millis) {
         while self.due_at() < end {
             let at = self.due_at();
-            match self.inbox.pop_front_if(|first| first.0 <= at).map(|first| first.1) {
+            match self.next_arrival(at) {
                 Some(Arrival::Accepted(conn, peer)) => self.step(at, Event::Accepted(conn, peer)),
                 Some(Arrival::Counted(conn, total)) => {
                     if let Machine::OneOfRoots(number, room) = &self.machine {
@@ -167,6 +176,14 @@ impl Node {
         }
     }
 
+    /// As in the daemon, a hub that is behind hears the roots first.
+    fn next_arrival(&mut self, at: Millis) -> Option<Arrival> {
+        let is_from_root = |it: &(Millis, Arrival)| matches!(it.1, Arrival::Connected(conn) | Arrival::Received(conn, _) if conn % 2 == 1);
+        let waiting = self.inbox.partition_point(|it| it.0 <= at);
+        let first = self.effort.as_ref().and_then(|_| self.inbox.range(..waiting).position(is_from_root));
+        self.inbox.remove(first.or((waiting > 0).then_some(0))?).map(|it| it.1)
+    }
+
     /// For the root.
     pub fn administer(&mut self, at: Millis, change: Change) {
         let Machine::Root(root, state, tape) = &mut self.machine else { return };
@@ -177,6 +194,8 @@ impl Node {
 
     fn step(&mut self, at: Millis, event: Event) {
         let heard = if let Event::Received(_, bytes) = &event { bytes.len() } else { 0 };
+        let sums_done = self.sums_done();
+        let sign = if let Machine::Hub(hub) = &self.machine { hub.sign_of_life() } else { None };
         let effects = match &mut self.machine {
             Machine::Depot(depot, ..) => depot.step(now(at), event),
             Machine::Hub(hub) => hub.step(now(at), event),
@@ -188,7 +207,23 @@ impl Node {
         let sent = effects.actions.iter().map(|it| if let Effect::Send(_, bytes) = it { bytes.len() } else { 0 });
         let bytes = (heard + sent.sum::<usize>()) as u64;
         self.work = self.work.plus(Work { bytes, most_in_a_step: bytes });
-        self.carry_out(at, effects);
+        let has_reported = self.sums_done() != sums_done;
+        let mut done_at = at;
+        if let (Machine::Hub(hub), Some(effort)) = (&mut self.machine, &mut self.effort) {
+            done_at += effort.takes(at, bytes, if has_reported { hub.status().members } else { 0 });
+            let times = (at + 2 * LONG_STEP.as_millis()..done_at).step_by(SIGN_OF_LIFE_EVERY.as_millis() as usize);
+            let signs = Vec::from_iter(sign.iter().flat_map(|sign| {
+                times.clone().take(sign.most as usize).map(|at| (at, Effect::Send(sign.conn, sign.bytes.clone())))
+            }));
+            hub.worked_for(std::time::Duration::from_millis((done_at - at) as u64), signs.len() as u64);
+            self.effects.extend(signs);
+            self.busy_until = done_at;
+        }
+        self.carry_out(done_at, effects);
+    }
+
+    fn sums_done(&self) -> u64 {
+        if let Machine::Hub(hub) = &self.machine { hub.members_added_up() } else { 0 }
     }
 
     fn carry_out(&mut self, at: Millis, Effects { actions, wake_at }: Effects) {

@@ -108,8 +108,9 @@ impl World {
     fn new(workload: &'static Workload, state: State, roots: usize) -> Result<World> {
         let (fleet, mut rng, mut nodes) = (&workload.fleet, workload.plan.dice(Dice::Sample, 0), Vec::new());
         for (number, depot) in fleet.depots.iter().enumerate() {
-            let machine = Depot::new(depot_config(&fleet.hubs, depot.home, rng.random()), MemoryLog::new(), now(0))?
-                .with_notary(PretendKey::depot(&depot.name));
+            let machine =
+                Depot::new(depot_config(ring(&fleet.hubs, depot.home), rng.random()), MemoryLog::new(), now(0))?
+                    .with_notary(PretendKey::depot(&depot.name));
             let machine = Machine::Depot(machine.into(), feed(workload, number), workload.time_of(number, 0) - START);
             nodes.push(Node::new(&depot.name, machine, false));
         }
@@ -187,7 +188,7 @@ impl World {
         let (fleet, roots) = (&self.workload.fleet, self.nodes.len() - self.network.first_root);
         match &mut self.nodes[node].machine {
             Machine::Depot(depot, _, read_at) => {
-                let config = depot_config(&fleet.hubs, fleet.depots[node].home, self.rng.random());
+                let config = depot_config(ring(&fleet.hubs, fleet.depots[node].home), self.rng.random());
                 **depot = Depot::new(config, std::mem::take(depot.log_mut()), now(at))?
                     .with_notary(PretendKey::depot(&fleet.depots[node].name));
                 *read_at += (at + depot.warm_up(now(at)) - *read_at) / 1000 * 1000 + 1000;
@@ -239,4 +240,8 @@ fn feed(workload: &'static Workload, number: usize) -> Feed {
             unsent = Vec::new();
         }
     })
+}
+
+fn ring(hubs: &[String], home: usize) -> impl Iterator<Item = &String> {
+    hubs[home..].iter().chain(&hubs[..home])
 }

@@ -14,6 +14,7 @@ use tiertrack_protocol::signing::PretendKey;
 use tiertrack_query::{Catalog, Fleet, FleetHub, FleetPatch, MemoryLog, Millis, Queries, Within};
 use tiertrack_root::{Change, Command, Solo, State};
 
+use super::effort::Effort;
 use super::lags::Lags;
 use super::network::{LATENCY, Network};
 use super::node::{Machine, Node, START, Work, depot_config, feed_from, now, route};
@@ -24,6 +25,7 @@ use super::{Args, estimates};
 const RAW_BYTES: f64 = 16.0;
 const STORM: Millis = 1_200_000;
 const COUNTRY: Millis = 60_000;
+const OVERLOAD: Millis = 20_000;
 /// A depot's coverage counts once it has had a path for this long, and is current within this.
 const GRACE: Millis = 30_000;
 const CURRENT: Millis = 3000;
@@ -46,6 +48,8 @@ pub enum Fault {
     Query,
     /// One sensor in 7,000 is relabelled, which in the whole national fleet is 1,000.
     Relabel,
+    /// The first hub's work takes three times as long for 20 s. The run is a minute longer.
+    Overload,
 }
 
 #[derive(Default)]
@@ -67,6 +71,8 @@ pub struct Outcome {
     pub recovery: Option<(Millis, i64)>,
     /// After the warm-up. A move is seen if it lasts for a second.
     pub moves: u64,
+    /// How long before the end the last was.
+    pub calm_for: Millis,
     pub hubs_work: Work,
     pub roots_work: Work,
     /// Sessions that hubs have begun since the warm-up.
@@ -118,7 +124,7 @@ pub fn run_on(fleet: &Fleet, args: &Args, tuning: Tuning) -> anyhow::Result<Outc
     let (warm, fault_at) = (args.warm_up * 1000, (args.warm_up + args.seconds / 2) * 1000);
     let outage = match args.fault {
         Some(Fault::Storm) => STORM,
-        Some(Fault::Country) => COUNTRY,
+        Some(Fault::Country | Fault::Overload) => COUNTRY,
         _ => 0,
     };
     let healed_at = fault_at + outage;
@@ -133,6 +139,7 @@ pub fn run_on(fleet: &Fleet, args: &Args, tuning: Tuning) -> anyhow::Result<Outc
     let (mut outcome, mut samples, mut at_healing) = (Outcome::default(), Vec::new(), Vec::new());
     let (mut lags, mut last_hubs) = (Lags::new(depots), vec![None; depots]);
     let end = warm + args.seconds * 1000 + outage;
+    outcome.calm_for = end - warm;
     for at in (0..end).step_by(LATENCY as usize) {
         for next in drops.iter_mut().filter(|next| **next <= at) {
             *next += rng.random_range(60_000..=300_000);
@@ -153,6 +160,9 @@ pub fn run_on(fleet: &Fleet, args: &Args, tuning: Tuning) -> anyhow::Result<Outc
             Some(Fault::Sixth) => lost_hubs.clone().for_each(|hub| world.network.cut_until[depots + hub] = Millis::MAX),
             Some(Fault::Query) => world.nodes[world.hubs.end].administer(at, new_query()),
             Some(Fault::Relabel) => world.nodes[world.hubs.end].administer(at, relabel(fleet)),
+            Some(Fault::Overload) => {
+                world.nodes[depots].effort.iter_mut().for_each(|effort| effort.overloaded = at..at + OVERLOAD)
+            }
             Some(Fault::Strand | Fault::StrandParked) => {
                 world.hubs.clone().step_by(4).for_each(|hub| world.network.kill(&mut world.nodes, at, hub));
             }
@@ -182,7 +192,9 @@ pub fn run_on(fleet: &Fleet, args: &Args, tuning: Tuning) -> anyhow::Result<Outc
             outcome.held += world.state().status().held_rows;
             for (last, hub) in last_hubs.iter_mut().zip(&world.nodes).filter_map(|(last, it)| Some((last, it.hub(at)?)))
             {
-                outcome.moves += u64::from(last.replace(hub.clone()).is_some_and(|last| last != hub));
+                if last.replace(hub.clone()).is_some_and(|last| last != hub) {
+                    (outcome.moves, outcome.calm_for) = (outcome.moves + 1, end - at);
+                }
             }
         }
         for depot in 0..depots {
@@ -192,6 +204,9 @@ pub fn run_on(fleet: &Fleet, args: &Args, tuning: Tuning) -> anyhow::Result<Outc
         if at == warm {
             world.nodes.iter_mut().flat_map(|node| &mut node.taps).for_each(|taps| taps.parts.clear());
             world.nodes.iter_mut().for_each(|node| node.work = Work::default());
+            for hub in &mut world.nodes[world.hubs.clone()] {
+                hub.effort = args.effort.map(|percent| Effort::new(percent, rng.random()));
+            }
         }
         let due: Vec<_> = world.nodes.iter_mut().filter(|node| node.due_at() < at + LATENCY).collect();
         due.into_par_iter().for_each(|node| node.run_until(at + LATENCY));
@@ -265,8 +280,12 @@ impl World {
         state.apply(found);
 
         let (mut nodes, hubs) = (Vec::new(), Vec::from_iter(fleet.hubs.iter().map(|hub| hub.name.clone())));
+        let siblings = |hub: &String| fleet.depots.iter().filter(|depot| depot.hub == *hub).count();
+        let siblings = Vec::from_iter(hubs.iter().map(siblings));
         for (depot, trace) in fleet.depots.iter().zip(Traces::new(fleet, args.shape.seed, args.profile).depots) {
-            let config = depot_config(&hubs, hubs.iter().position(|hub| *hub == depot.hub).unwrap_or(0), rng.random());
+            let home = hubs.iter().position(|hub| *hub == depot.hub).unwrap_or(0);
+            let order = hub::hubs_in_order(&depot.name, home, siblings[home], hubs.len());
+            let config = depot_config(order.map(|hub| &hubs[hub]), rng.random());
             let machine = Box::new(
                 depot::Depot::new(config, MemoryLog::new(), now(0))?.with_notary(PretendKey::depot(&depot.name)),
             );

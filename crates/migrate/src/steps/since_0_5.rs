@@ -3,7 +3,8 @@
 use super::{Step, Steps};
 use crate::{Error, Value};
 
-pub const STEPS: Steps = &[("Body", Step::Rewrite(pass_over_former_bodies))];
+pub const STEPS: Steps =
+    &[("Body", Step::Rewrite(pass_over_former_bodies)), ("Placement", Step::Drop(&["calls_home"]))];
 
 /// Depots asked when a fleet had been applied, and were told of revivals that were refused. Neither changed anything at the roots, and
 /// nor does a revival of no sensors.

@@ -616,10 +616,11 @@ impl Sessions {
                 (link.credit.spent, link.unreported.0) = (link.credit.spent + rest, link.unreported.0 + rest);
                 link.credit.note(&message, cost);
                 let is_beat = matches!(message, HubToRoot::Report(_) | HubToRoot::Idle(_) | HubToRoot::Resumed { .. });
+                let earned = if message == HubToRoot::Working { ANSWER } else { GATHER };
                 link.silent_at = if is_beat {
                     now.mono + self.tuning.hub_overdue(link.told_spacing)
                 } else {
-                    link.silent_at.max(now.mono + GATHER)
+                    link.silent_at.max(now.mono + earned)
                 };
             } else {
                 return Err("it spoke on a link that is not active".to_owned());

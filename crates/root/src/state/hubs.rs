@@ -13,6 +13,7 @@ use super::budget::Limit;
 use super::configs::Draft;
 use super::depots::List;
 use super::ownership::Witness;
+use super::placement::Strain;
 use crate::command::{Forwarded, LinkEvent, Mail, RootId};
 use crate::{LeaderClock, LinkId, State};
 use tiertrack_protocol::credit::Spacing;
@@ -73,6 +74,8 @@ pub(crate) struct HubRecord {
     activated_at: Option<Mono>,
     /// When a report of its last came in good time.
     prompt_at: Option<Mono>,
+    #[serde(default)]
+    pub(super) strain: Strain,
 }
 
 impl HubRecord {
@@ -90,6 +93,7 @@ impl HubRecord {
             witness: Witness::default(),
             activated_at: None,
             prompt_at: None,
+            strain: Strain::default(),
         }
     }
 
@@ -223,9 +227,15 @@ impl State {
     /// For a message on a hub's active link. One that has been held back is not `at_once`.
     pub(super) fn hear_message(&mut self, hub: HubId, clock: LeaderClock, event: LinkEvent, at_once: bool) {
         let LinkEvent::Heard { mut message, steps, cost, transit, is_timely } = event else { return };
-        if let HubToRoot::Report(report) = &mut message {
-            let cursor = |id| self.depots.get(id as usize).map(|it| it.reported.cursor).unwrap_or_default();
-            crate::steps::lengthen(report, steps, cursor);
+        match &mut message {
+            HubToRoot::Report(report) => {
+                let cursor = |id| self.depots.get(id as usize).map(|it| it.reported.cursor).unwrap_or_default();
+                crate::steps::lengthen(report, steps, cursor);
+            }
+            // These keep a hub from being taken for dead, but do not show that one that is down can serve again.
+            HubToRoot::Busy => return self.hear_busy(hub),
+            HubToRoot::Working => return,
+            _ => {}
         }
         self.hear_hub(hub, message, cost, (clock, transit), is_timely && at_once);
     }
@@ -260,6 +270,7 @@ impl State {
             record.prompt_at = Some(self.now);
         }
         let holding_since = matches!(message, HubToRoot::Want(_)).then_some(self.ticks);
+        let is_taken = matches!(&message, HubToRoot::Report(it) if it.generation == self.cohorts[&cohort].generation());
         let reported = match &message {
             HubToRoot::Report(report) => report.members.iter().map(|member| member.depot).collect(),
             _ => Vec::new(),
@@ -315,7 +326,7 @@ impl State {
             HubToRoot::Awaiting(waits) => self.hear_awaiting(hub, waits),
             HubToRoot::Relayed(messages) => self.relay(hub, messages),
             HubToRoot::Values { depot, time, digest, values } => self.hear_values(depot, (time, digest), values),
-            HubToRoot::Enrol(_) => {}
+            HubToRoot::Enrol(_) | HubToRoot::Busy | HubToRoot::Working => {}
             HubToRoot::Hello { .. } | HubToRoot::Ping { .. } | HubToRoot::Want(_) | HubToRoot::Idle(_) => {}
         }
         self.hubs[hub as usize].witness.holding_since = holding_since;
@@ -325,7 +336,8 @@ impl State {
         self.renew_places(&reported);
         // A hub that has been held up speaks before it has read its depots' reports. If others are too, that is nothing to move for.
         if is_beat && is_timely && !(reported.is_empty() && self.is_starved_with_others(hub)) {
-            self.judge_members(hub, &reported);
+            let word = self.weigh_word(hub, arrival, is_taken);
+            self.judge_members(hub, word, &reported);
         }
     }
 
@@ -476,7 +488,7 @@ impl State {
         }
         self.record_upgrade_of_folder();
         self.forget_listed();
-        self.placement.renew_calls_home(self.is_behind);
+        self.placement.going_home.renew(self.is_behind);
         self.place_depots();
         self.send_standby_configs();
         self.grant_credit();
@@ -547,6 +559,9 @@ impl State {
     /// Sends a message on a hub's active link, if it has one.
     pub(super) fn tell(&mut self, hub: HubId, message: impl Into<Draft>) {
         let draft: Draft = message.into();
+        if let RootToHub::Sync(_) = draft.message {
+            self.hubs[hub as usize].strain.note_sync(self.now);
+        }
         self.applied.addressed.extend(
             matches!(draft.message, RootToHub::Sync(_) | RootToHub::Places(_) | RootToHub::Call(_)).then_some(hub),
         );

@@ -20,6 +20,8 @@ pub(crate) struct Liveness {
     /// The same moment on the state's clock.
     #[serde(default)]
     confirmed_at: Mono,
+    #[serde(default)]
+    adopted_at: Option<Mono>,
 }
 
 impl Liveness {
@@ -73,8 +75,8 @@ impl Liveness {
     }
 
     /// Call only when its hub has just spoken, so that the hub's silence is not blamed on the depot.
-    pub(super) fn judge(&mut self, now: Mono, overdue_after: Duration) {
-        self.is_overdue = now - self.heard_at > overdue_after;
+    pub(super) fn judge(&mut self, is_overdue: bool) {
+        self.is_overdue = is_overdue;
     }
 
     /// It has answered another hub's welcome, so its own hub no longer serves it, however lately it did.
@@ -83,8 +85,13 @@ impl Liveness {
     }
 
     pub(super) fn adopted(&mut self, now: Mono) {
-        self.heard_at = now;
+        (self.heard_at, self.adopted_at) = (now, Some(now));
         self.is_overdue = false;
+    }
+
+    /// Whether it has been with its hub for so long.
+    pub(super) fn has_stayed(&self, now: Mono, time: Duration) -> bool {
+        self.adopted_at.is_none_or(|at| now - at >= time)
     }
 }
 

@@ -91,6 +91,7 @@ impl State {
                 hub: hub.name.clone(),
                 connected: record.is_connected(),
                 throttled: self.is_throttled(id),
+                busy: self.is_hub_busy(id),
                 depots: record.cohort().map_or(0, |cohort| self.cohorts[&cohort].members.len()),
                 bytes_per_s: self.meter.per_second(|bucket| bucket.hubs.get(&id)),
                 budget_bytes_per_s: self.limit().share() / 60,

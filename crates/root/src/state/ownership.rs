@@ -361,7 +361,7 @@ impl State {
     }
 
     /// Whether a depot is at work at a hub that is well, though it does not confirm in. A move would only start that work again.
-    pub(super) fn is_busy(&self, depot: DepotId) -> bool {
+    pub(super) fn is_at_work(&self, depot: DepotId) -> bool {
         let mut hubs = self.hubs_of_holder(depot).map(|hub| &self.hubs[hub as usize]);
         hubs.any(|hub| hub.is_up() && !hub.is_slow() && hub.witness.hears.binary_search(&depot).is_ok())
     }

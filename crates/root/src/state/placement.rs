@@ -7,18 +7,25 @@
 //! - when it answers a **call**. One that is overdue at a hub that is up is called through its idle links, and so is one
 //!   whose home is well again. The call proves the link first, so a depot that is simply offline costs almost nothing.
 //!
-//! A paused hub, a slow one, one that is cut off one way and one that cannot reach the roots are thus all one case.
+//! A paused hub, a slow one, one that is cut off one way and one that cannot reach the roots are thus all one case. One that is only
+//! busy is another: see [`strain`].
 //! Nothing here can make an answer wrong: a placement only starts the move that [`super::handover`] carries out.
 
 mod congestion;
+mod going_home;
 mod outdated;
+mod reasons;
 mod standby_configs;
+mod strain;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, HubId, Time};
 
+use self::going_home::GoingHome;
+pub(crate) use self::strain::Strain;
+use self::strain::Word;
 use super::State;
 use super::depots::List;
 use super::handover::Decision;
@@ -27,17 +34,13 @@ use super::liveness::Liveness;
 use super::ownership::Ownership;
 use tiertrack_protocol::message::{CohortId, Home, Place, Presence, Request, RootToHub, Standby, Verdict, tag};
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::{
-    ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, LONGEST_WAIT_FOR_SPARE, STALE_AFTER, STEADY,
-};
+use tiertrack_protocol::timing::{ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, STALE_AFTER, STEADY};
 
 /// A hub is given so many depots whose configs it lacks before their next choice is given as many.
 const MOVES_IN_A_ROUND: usize = 128;
 /// A depot's first place waits while so many moves are under way. A new fleet's configs take many seconds in all, and a depot that gave
 /// up meanwhile would need its own again. No other move waits.
 const MOST_NEWCOMERS: usize = 3000;
-/// Going home can wait, so about this many depots are called home in a tick, or one hub's guests while the leader is behind.
-const CALLS_HOME: usize = 120;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct StandbyLink {
@@ -88,8 +91,8 @@ pub(super) struct Placement {
     moves: BTreeMap<DepotId, Move>,
     /// When each depot was last called, for as long as that matters.
     called: BTreeMap<DepotId, Mono>,
-    /// How many more depots may be called home before the next tick.
-    calls_home: usize,
+    #[serde(default)]
+    pub going_home: GoingHome,
     /// When a move last had to wait for budget.
     short_at: Option<Mono>,
     /// The hubs whose addresses have ever been changed, or that became a depot's home while it was moving there.
@@ -121,8 +124,8 @@ impl Placement {
         }
     }
 
-    pub fn renew_calls_home(&mut self, is_behind: bool) {
-        self.calls_home = if is_behind { 1 } else { CALLS_HOME };
+    fn was_called_within(&self, depot: DepotId, now: Mono, time: Duration) -> bool {
+        self.called.get(&depot).is_some_and(|&at| now - at < time)
     }
 
     pub fn forget_hub(&mut self, hub: HubId) {
@@ -344,63 +347,46 @@ impl State {
         calls.into_iter().for_each(|(hub, names)| self.tell(hub, RootToHub::Call(names)));
     }
 
-    /// Call when a hub's word for a beat has arrived in good time, with the depots that it `reported`. Whoever is old by
-    /// then is overdue.
-    pub(super) fn judge_members(&mut self, hub: HubId, reported: &[DepotId]) {
-        let (now, mut has_spare) = (self.now, None);
+    /// Call when a hub's word for a beat has arrived in good time, with the depots that it `reported`.
+    pub(super) fn judge_members(&mut self, hub: HubId, word: Word, reported: &[DepotId]) {
+        let now = self.now;
         self.placement.moves.retain(|_, it| it.to != hub || now - it.at < LEADERLESS);
-        let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
-        let mut strays: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
-        let may_call_home = self.placement.calls_home > 0;
         let members = self.members_to_judge(hub, reported);
         // Depots that go from one hub to another are adopted together or not at all. A report that is on its way fails one that
         // has just been called, and that must not fail those whose own first try may be failing now.
         let moving = members.iter().filter_map(|id| self.placement.moves.get(id));
         let awaited = BTreeSet::from_iter(moving.map(|it| it.to));
+        let (mut calls, mut guests) = (BTreeMap::<HubId, Vec<String>>::new(), Vec::new());
         for id in members {
-            let overdue_after = self.overdue_after(id);
-            let liveness = &self.depots[id as usize].liveness;
-            if liveness.is_overdue() != liveness.is_older(now, overdue_after) {
-                self.depots[id as usize].liveness.judge(now, overdue_after);
-            }
-            let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
-            let is_away = entry.home != hub;
-            if !(depot.liveness.is_overdue() || is_away) || self.placement.moves.contains_key(&id) || self.is_busy(id) {
+            let (is_overdue, home) = (self.judge_member(id, word), self.catalog.depots[id as usize].home);
+            if !(is_overdue || home != hub) || self.placement.moves.contains_key(&id) || self.is_at_work(id) {
                 continue;
             }
-            let wait =
-                if *has_spare.get_or_insert_with(|| self.has_spare_budget()) { STEADY } else { LONGEST_WAIT_FOR_SPARE };
-            // Nothing is reported during a move, so one that can wait starts only just after a report.
-            let is_home_well = may_call_home
-                && reported.binary_search(&id).is_ok()
-                && !awaited.contains(&entry.home)
-                && matches!(self.hubs[entry.home as usize].health(), Health::Up { since } if now - since >= wait);
-            let is_wanted = |&(other, link): &(HubId, &StandbyLink)| {
-                let record = &self.hubs[other as usize];
-                let is_better = (depot.liveness.is_overdue()
-                    && !link.is_too_new(now, &depot.liveness)
-                    && !self.is_in_a_crowd(id, other, link))
-                    || (other == entry.home && is_home_well);
-                other != hub && is_better && record.is_up() && !record.is_slow() && link.is_idle(now)
-            };
-            // It may have left for a hub that has failed to adopt it, so its own calls it too.
-            let own = Some(hub).filter(|_| depot.liveness.is_overdue());
-            let hubs: Vec<_> = self.placement.of(id).filter(is_wanted).map(|link| link.0).chain(own).collect();
-            let since_call = self.placement.called.get(&id).map_or(Duration::MAX, |&at| now - at);
-            if !hubs.is_empty() && since_call >= if depot.liveness.is_overdue() { GIVE_UP } else { STEADY } {
-                hubs.into_iter().for_each(|other| calls.entry(other).or_default().push(entry.name.clone()));
+            let liveness = &self.depots[id as usize].liveness;
+            if !is_overdue {
+                // Nothing is reported during a move, so one that can wait starts only just after a report.
+                guests.extend((reported.binary_search(&id).is_ok() && !awaited.contains(&home)).then_some(id));
+            } else if !self.placement.was_called_within(id, now, GIVE_UP) {
+                let is_wanted = |&(other, link): &(HubId, &StandbyLink)| {
+                    other != hub
+                        && self.may_call(other, link)
+                        && !link.is_too_new(now, liveness)
+                        && !self.is_in_a_crowd(id, other, link)
+                        && !self.is_busy_like(id, other)
+                };
+                // It may have left for a hub that has failed to adopt it, so its own calls it too.
+                for other in self.placement.of(id).filter(is_wanted).map(|link| link.0).chain([hub]) {
+                    calls.entry(other).or_default().push(self.catalog.depots[id as usize].name.clone());
+                }
                 self.placement.called.insert(id, now);
-                self.placement.calls_home = self.placement.calls_home.saturating_sub(usize::from(is_away));
-            } else if hubs.is_empty() && is_away && is_home_well && since_call >= STEADY {
-                strays.entry(entry.home).or_default().push(id);
-                self.placement.called.insert(id, now - GIVE_UP);
             }
         }
         calls.into_iter().for_each(|(other, names)| self.tell(other, RootToHub::Call(names)));
-        for depots in strays.into_values() {
-            let home = self.home(depots[0]);
-            self.tell(hub, RootToHub::CheckLinks(depots, Some(home)));
-        }
+        self.call_home(hub, guests);
+    }
+
+    fn may_call(&self, hub: HubId, link: &StandbyLink) -> bool {
+        self.hubs[hub as usize].is_up() && !self.hubs[hub as usize].is_slow() && link.is_idle(self.now)
     }
 
     /// Call when a hub is found to be down.
@@ -445,7 +431,7 @@ impl State {
             let is_stranded = |&id: &DepotId| {
                 !self.depots[id as usize].liveness.is_older(self.now, STEADY + self.leeway(id))
                     && self.placement.of(id).all(|(other, _)| !self.hubs[other as usize].is_up())
-                    && self.placement.called.get(&id).is_none_or(|&at| self.now - at >= GIVE_UP)
+                    && !self.placement.was_called_within(id, self.now, GIVE_UP)
             };
             let depots = Vec::from_iter(self.cohorts[&cohort].members.iter().copied().filter(is_stranded));
             if !depots.is_empty() {
@@ -534,6 +520,7 @@ impl State {
         }
         for (hub, mut depots) in placed {
             depots.sort_unstable_by_key(|it| it.depot);
+            self.log_moves(hub, &depots);
             self.send_places(hub, depots);
         }
     }
@@ -549,6 +536,8 @@ impl State {
         let is_home_expected =
             matches!(self.hubs[entry.home as usize].health(), Health::Unlinked { was_closed: false, .. });
         let is_slow = |hub: HubId| self.hubs[hub as usize].is_slow();
+        // It has got through to its own hub since it was called here.
+        let is_needless = |hub| hub != entry.home && Some(hub) != self.hub_of(id) && !self.is_as_release_0_5;
         let pace = |hub: HubId| self.hubs[hub as usize].pace();
         // It has answered at a slow hub, so it is alive, and its idle links to better ones are worth a try.
         let is_holder = |link: &StandbyLink| link.is_asked_by_holder(&depot.ownership);
@@ -563,11 +552,11 @@ impl State {
             let is_early = self.now - link.since < home_first || link.is_too_new(self.now, &depot.liveness);
             let has_waited = hub == entry.home || is_home_down || !(is_home_expected || is_early);
             let is_due = match link.standby.request {
-                None => (is_displaced || stranded_at > Some(pace(hub))) && !link.is_tried && !self.is_busy(id),
+                None => (is_displaced || stranded_at > Some(pace(hub))) && !link.is_tried && !self.is_at_work(id),
                 Some(Request { lost_at: Some(_), .. }) if is_leaving => false,
                 // A process other than the one that reports is not served by that one's hub.
                 Some(Request { is_invited, applicant, .. }) => {
-                    (is_invited && !(is_served && is_slow(hub)))
+                    (is_invited && !(is_served && (is_slow(hub) || is_needless(hub))))
                         || (applicant.is_alone && (!is_served || self.hub_of(id) == Some(hub)))
                         || is_displaced
                         // Its own hub passes on the holder's request only if it takes another process for the holder.
@@ -581,6 +570,7 @@ impl State {
                 && is_due
                 && !self.is_in_a_crowd(id, hub, link)
                 && !self.is_starved_like(id, hub)
+                && !self.is_busy_like(id, hub)
         };
         // The request of a copy must not stand in the way of the original's.
         let mut requests = self.placement.of(id).filter_map(|(_, link)| link.standby.request);

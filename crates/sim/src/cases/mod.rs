@@ -13,6 +13,7 @@ mod archive;
 mod arrears;
 mod backlogs;
 mod budget;
+mod busy_hubs;
 mod changes;
 mod clocks;
 mod closures;

@@ -12,7 +12,7 @@ use crate::sensors::Temper;
 use crate::world::World;
 
 /// Tries `faults` on a network at rest, with no excuse for a double fault.
-fn at_each_phase(plan: &Plan, faults: impl Fn(&mut World)) {
+pub(super) fn at_each_phase(plan: &Plan, faults: impl Fn(&mut World)) {
     for phase in (0..4000).step_by(250) {
         let plan = Plan { seed: phase as u64, ..plan.clone() };
         let mut world = World::new(plan, false).unwrap();

@@ -83,14 +83,29 @@ pub struct Links {
     shunned: Option<(Remote, u64)>,
     last_accepted: Conn,
     /// Bounded by the links: each has at most its opening, one chunk and its end in here.
-    news: mpsc::UnboundedReceiver<(Conn, News)>,
-    tell: mpsc::UnboundedSender<(Conn, News)>,
+    news: Queue,
+    /// The same of links to parents, which goes first. A root takes a hub for dead if its probe waits behind thousands of reports.
+    from_above: Queue,
     wake_at: Mono,
     complain_at: Mono,
     meters: Meters,
 }
 
+struct Queue {
+    tell: mpsc::UnboundedSender<(Conn, News)>,
+    told: mpsc::UnboundedReceiver<(Conn, News)>,
+}
+
+impl Queue {
+    fn new() -> Queue {
+        let (tell, told) = mpsc::unbounded_channel();
+        Queue { tell, told }
+    }
+}
+
 struct Connection {
+    /// Into the queue that has all its news, in order.
+    tell: mpsc::UnboundedSender<(Conn, News)>,
     child: Option<Peer>,
     /// The serial number of a parent's certificate, once it has been shown.
     parent: Option<u64>,
@@ -113,7 +128,6 @@ impl Links {
     /// Dials parents of the given role, and accepts children from the listener. Must be made inside a runtime, which
     /// then runs the connections. The first arrival is a tick.
     pub fn new(parents: Option<(Dialer, Role)>, children: Option<Listener>) -> Self {
-        let (tell, news) = mpsc::unbounded_channel();
         Self {
             runtime: Handle::current(),
             parents,
@@ -125,8 +139,8 @@ impl Links {
             removals: 0,
             shunned: None,
             last_accepted: 0,
-            news,
-            tell,
+            news: Queue::new(),
+            from_above: Queue::new(),
             wake_at: Mono::ZERO,
             complain_at: Mono::ZERO,
             meters: Meters::default(),
@@ -174,11 +188,16 @@ impl Links {
             tokio::select! {
                 // Peers are judged by their silence, so what they have said goes first.
                 biased;
+                Some((conn, news)) = self.from_above.told.recv() => {
+                    if let Some(arrival) = self.hear(conn, news) {
+                        return arrival;
+                    }
+                }
                 (stream, peer) = accept => {
                     let is_hub = peer.role == Role::Hub;
                     return self.admit(stream, Peer { name: peer.name, serial: peer.serial, is_hub });
                 }
-                Some((conn, news)) = self.news.recv() => {
+                Some((conn, news)) = self.news.told.recv() => {
                     if let Some(arrival) = self.hear(conn, news) {
                         return arrival;
                     }
@@ -191,7 +210,7 @@ impl Links {
     /// What an open link has said already, if anything.
     pub fn try_next(&mut self) -> Option<Arrival> {
         loop {
-            let (conn, news) = self.news.try_recv().ok()?;
+            let (conn, news) = self.from_above.told.try_recv().or_else(|_| self.news.told.try_recv()).ok()?;
             if let Some(arrival) = self.hear(conn, news) {
                 return Some(arrival);
             }
@@ -217,6 +236,13 @@ impl Links {
                 }
             }
         }
+    }
+
+    /// What sends these few bytes on a link, from any thread, between whatever else is sent.
+    pub fn sender(&self, conn: Conn, bytes: Vec<u8>) -> Option<impl Fn() + Send + use<>> {
+        let link = self.open.get(&conn).filter(|_| !self.is_shunned(conn))?;
+        let (outgoing, room) = (link.outgoing.clone(), link.room.clone());
+        Some(move || drop(room.clone().try_acquire_owned().map(|room| outgoing.send((bytes.clone(), room)))))
     }
 
     /// The IP bytes that had come from a child when its last chunk was read, if the kernel tells.
@@ -274,7 +300,7 @@ impl Links {
         if let Some(link) = self.open.get(&conn).filter(|link| !link.room.is_closed()) {
             link.room.close();
             link.task.abort();
-            self.tell.send((conn, News::Ended(std::io::Error::other(reason)))).ok();
+            link.tell.send((conn, News::Ended(std::io::Error::other(reason)))).ok();
         }
     }
 
@@ -333,28 +359,31 @@ impl Links {
         }
         self.last_accepted += 2;
         self.of_children.insert((peer.name.clone(), self.last_accepted));
-        self.spawn(self.last_accepted, Some(peer.clone()), |pump| pump.serve_child(stream));
+        self.spawn(self.last_accepted, Some(peer.clone()), false, |pump| pump.serve_child(stream));
         Arrival::Accepted(self.last_accepted, peer)
     }
 
     fn dial(&mut self, conn: Conn, route: Route) {
         let (dialer, role) = self.parents.clone().expect("only a node with parents dials");
-        let (role, Route { name, address }) = (if self.watched.contains(&route) { Role::Hub } else { role }, route);
+        let is_parent = !self.watched.contains(&route);
+        let (role, Route { name, address }) = (if is_parent { role } else { Role::Hub }, route);
         let remote = Remote { name, address };
-        self.spawn(conn, None, |pump| pump.call_parent(dialer, role, remote.clone()));
+        self.spawn(conn, None, is_parent, |pump| pump.call_parent(dialer, role, remote.clone()));
         self.open.entry(conn).and_modify(|link| link.dialled = Some(remote));
     }
 
-    fn spawn<F>(&mut self, conn: Conn, child: Option<Peer>, run: impl FnOnce(Pump) -> F)
+    fn spawn<F>(&mut self, conn: Conn, child: Option<Peer>, is_parent: bool, run: impl FnOnce(Pump) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
         let (outgoing, to_send) = mpsc::unbounded_channel();
-        let task = self.runtime.spawn(run(Pump { conn, to_send, news: self.tell.clone() }));
+        let tell = if is_parent { &self.from_above } else { &self.news }.tell.clone();
+        let task = self.runtime.spawn(run(Pump { conn, to_send, news: tell.clone() }));
         let room = Arc::new(Semaphore::new(MAX_BACKLOG));
         self.open.insert(
             conn,
             Connection {
+                tell,
                 child,
                 parent: None,
                 dialled: None,

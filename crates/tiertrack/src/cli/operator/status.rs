@@ -87,6 +87,7 @@ fn describe(Report { root, time, group, sources, nodes, vault, vault_failure, tr
         let state = match (hub.connected, hub.throttled) {
             (false, _) => "DOWN",
             (true, true) => "THROTTLED",
+            (true, false) if hub.busy => "BUSY",
             (true, false) => "up",
         };
         let oldest = oldest.map_or("-".into(), |covered_to| behind(time, covered_to));

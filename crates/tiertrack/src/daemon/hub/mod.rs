@@ -10,9 +10,11 @@ mod keeper;
 mod minute;
 mod readiness;
 mod relay;
+mod watchdog;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytesize::ByteSize;
 use parking_lot::Mutex;
@@ -26,12 +28,14 @@ use tiertrack_protocol::Traffic;
 use tiertrack_query::Time;
 use tiertrack_store::Limits;
 use tokio::sync::mpsc;
+use tokio_util::either::Either::{Left, Right};
 
 use self::beside_keys::BesideKeys;
 use self::dial_debt::DebtFile;
 pub use self::driver::{Driver, Finished, Storage};
 use self::minute::MinuteFile;
 use self::relay::Relay;
+use self::watchdog::Watchdog;
 use crate::clock;
 use crate::enrolment::{Desk, Visit};
 use crate::http::{self, Server};
@@ -146,17 +150,25 @@ async fn drive(
     meters: Meters,
     root_time: &Mutex<Option<Time>>,
 ) {
-    let mut root = None;
+    let (mut root, watchdog) = (None, Watchdog::start());
     loop {
-        let effects = tokio::select! {
-            arrival = links.next() => driver.hear(arrival, || links.try_next()),
-            finished = driver.next_finished() => driver.finish(finished),
+        let next = tokio::select! {
+            arrival = links.next() => Left(arrival),
+            finished = driver.next_finished() => Right(finished),
             Some(visit) = visits.recv() => {
                 relay.receive(&mut driver.hub, visit);
                 continue;
             }
         };
+        let (began, sign) = (Instant::now(), driver.hub.sign_of_life());
+        let (most, say) = (sign.as_ref().map_or(0, |it| it.most), sign.and_then(|it| links.sender(it.conn, it.bytes)));
+        let step = || match next {
+            Left(arrival) => driver.hear(arrival, || links.try_next()),
+            Right(finished) => driver.finish(finished),
+        };
+        let (effects, signs) = watchdog.watch(most, move || say.iter().for_each(|say| say()), step);
         let hub = &mut driver.hub;
+        hub.worked_for(began.elapsed(), signs);
         debt_file.save(hub.dial_debt(), clock::now());
         minute_file.save(hub.minute(), clock::now());
         beside_keys.save(hub);

@@ -62,6 +62,7 @@ pub(super) fn register_answers(registry: &mut Registry, shown: Arc<Shown>, statu
             "Whether the hub's reports are being slowed",
             hubs(|hub| hub.throttled.into()),
         )?;
+        gauge(out, "root_hub_busy", "Whether the hub is short of processor time", hubs(|hub| hub.busy.into()))?;
         gauge(out, "ingress_share_limit", "The most that the share may be", [(Labels::new(), status.limit)])?;
         gauge(out, "ingress_share", "Estimated ingress over raw volume", [(Labels::new(), status.share)])
     })));
