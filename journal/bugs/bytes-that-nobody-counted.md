@@ -7,9 +7,10 @@
 |---|---|
 | A retired hub that is left running dials every 20 s. That was taken to fit the margin of 3%, but is 15% of a lone hub's minute | Each visit is entered in the minute, and [room is kept for the next](../../crates/root/src/state/budget/visitors.rs) |
 | A hub with no root races two dials, and each was checked against the whole dial bucket. If both got through, the bucket was overdrawn by up to half a handshake, and stopped at zero | When one connects, any other that the bucket cannot pay for is closed |
-| A new link answers its first sync whether or not it has credit, with about 500 bytes | If it has none, the dial bucket pays |
+| Restored roots forgot those hubs, and never heard of their latest visits | They keep the list, and room for one visit of each |
 
-**A wrong guess.** The second seed was first put down to the third cause alone, and so to a floor. Its trace has three handshakes from a bucket that held two and a half.
+**A wrong guess.** The second seed was first put down to the 500 bytes with which a new link answers its first sync, and so to a floor. Its trace has three handshakes from a bucket that held two and a half.
+We made the dial bucket pay for those 500 too, and took that out again: a hub then could not afford its next root, and two links' worth fit the margin.
 
 **Tests.** Both plans are in `crates/sim/plans/fixed`. The two cases `a_shrunken_fleet_keeps_to_the_limit_though_…` were expected failures before.
 

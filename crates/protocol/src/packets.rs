@@ -10,9 +10,7 @@ pub const SYN_BYTES: u64 = 60;
 pub const CLIENT_HELLO_BYTES: u64 = 400;
 /// All that it sends to open a link, say hello and close the link later. That is 1,080 bytes if no packet is lost.
 pub const HANDSHAKE_BYTES: u64 = 1250;
-/// What it then sends to answer its first sync, with credit or without: a ping, three short messages and acknowledgements.
-pub const OPENING_BYTES: u64 = 500;
-/// What a hub that is turned away sends instead: the end of its history, and two acknowledgements.
+/// What a hub that is turned away sends besides: the end of its history, and two acknowledgements.
 pub const REFUSAL_BYTES: u64 = 220;
 
 /// A hub dials before any root can grant it credit, so it keeps its dials within a token bucket of this depth and rate,

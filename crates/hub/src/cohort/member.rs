@@ -535,9 +535,12 @@ impl Member {
         self.untold_excursions().any(|event| event.stage.run().is_some())
     }
 
-    /// How far its cursor is past the last that the root was told.
-    pub fn untold_time(&self) -> Duration {
-        Duration::between(self.told.cursor.time.max(0), self.cursor.time.max(0))
+    /// If it has news: about when the root will show it as stale, unless it is told that.
+    pub fn lapses_at(&self) -> Option<Mono> {
+        let told = self.told.cursor;
+        let untold = Duration::between(told.time.max(0), self.cursor.time.max(0));
+        let fresh_for = told.freshness.fresh_for() + Duration::from_millis(self.config.layout.stale_after.leeway());
+        (untold > Duration::ZERO).then(|| self.reported_at - untold + fresh_for)
     }
 
     /// When the first excursion that the root may not have listed was confirmed.

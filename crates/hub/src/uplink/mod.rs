@@ -21,8 +21,7 @@ use tiertrack_protocol::history::Head;
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{HubToRoot, NameFilter, RootHeartbeat, RootToHub, Sync, Usage};
 use tiertrack_protocol::packets::{
-    CLIENT_HELLO_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, IN_USE_PERCENT, OPENING_BYTES, SYN_BYTES,
-    ip_bytes,
+    CLIENT_HELLO_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, IN_USE_PERCENT, SYN_BYTES, ip_bytes,
 };
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{
@@ -429,9 +428,6 @@ impl Uplink {
         (self.active, self.overdraft) = (Some(conn), sync.share / 60);
         self.put_off_return(clock);
         let link = self.links.iter_mut().find(|link| link.conn == conn).expect("the caller found it");
-        if link.credit.granted == 0 {
-            link.pay(&mut self.tokens.0, HANDSHAKE_BYTES + OPENING_BYTES);
-        }
         // Roots that have been restored do not know what was sent in the last minute.
         let (restore_id, generation) = self.synced_earlier.take().unwrap_or(self.synced);
         let is_news = sync.restore_id != restore_id || sync.generation < generation;

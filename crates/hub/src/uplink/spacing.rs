@@ -11,8 +11,10 @@ use crate::Hub;
 use crate::cohort::member::Member;
 use tiertrack_protocol::credit::Spacing;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::{LEAST_FRESHNESS, MINUTE, STALE_AFTER, WIRED_LOSS};
+use tiertrack_protocol::timing::{ANSWER, MINUTE, WIRED_LOSS};
 
+/// From a report's making until answers show it: a lost packet, and a commit.
+const ON_ITS_WAY: Duration = WIRED_LOSS.times(2);
 /// An excursion is a depot's first if it has had no other for this long.
 const FIRST_IN: Duration = MINUTE.times(10);
 
@@ -30,10 +32,8 @@ impl Hub {
         let is_gathering = !is_on_a_beat && !self.schedule.has_had_turn(self.beat());
         let next = self.gathered_at() + if is_gathering { Duration::ZERO } else { self.tuning.beat };
         let is_pressing = |(depot, member): (&DepotId, &Member)| {
-            let leeway = Duration::from_millis(member.config().layout.stale_after.leeway());
-            let age_at = |time: Mono| time - member.reported_at() + member.untold_time() - leeway;
-            let is_stale = age_at(self.clock) > STALE_AFTER;
-            let lapses = member.untold_time() > Duration::ZERO && age_at(next) > LEAST_FRESHNESS - WIRED_LOSS;
+            let lapses_by = |time: Mono| member.lapses_at().is_some_and(|at| at < time);
+            let (lapses, is_stale) = (lapses_by(next + ON_ITS_WAY), lapses_by(self.clock - ANSWER));
             let is_first = || self.schedule.excursions.0.get(depot).is_none_or(|&at| self.clock - at >= FIRST_IN);
             // One that is stale already waits for a beat, since a crowd may be coming back with it.
             (lapses && (is_on_a_beat || !is_stale || member.is_behind()))

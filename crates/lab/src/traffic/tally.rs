@@ -20,6 +20,9 @@ use crate::bench::workload::Workload;
 /// A root's daemon waits so long for an excursion that it has been told of, before it raises the alarm `unlisted`.
 const UNLISTED_ALARM_AFTER: Millis = 5000;
 
+/// By now a network's start has left the minute, and the depots that it held up have had their 30 s.
+const STEADY_FROM: Millis = 90_000;
+
 /// How a depot was shown in one second.
 pub(super) struct Sighting {
     pub at: Millis,
@@ -141,8 +144,10 @@ impl<'a> Tally<'a> {
         }
         let owed = Vec::from_iter(self.sightings.iter().filter(|it| faults.is_owed(it.depot, it.at)));
         let round = |part: f64| (part * 1000.0).round() / 1000.0;
-        let fraction =
-            |test: fn(&Sighting) -> bool| round(owed.iter().filter(|it| test(it)).count() as f64 / owed.len() as f64);
+        let fraction = |from: Millis, test: fn(&Sighting) -> bool| {
+            let owed = &owed[owed.partition_point(|it| it.at < from)..];
+            round(owed.iter().filter(|it| test(it)).count() as f64 / owed.len() as f64)
+        };
         let worst_minute = self.ingress.windows(61).map(|minute| minute[60] - minute[0]).max().unwrap_or(0);
         let delay = |firsts: &BTreeMap<DepotId, (Millis, Millis)>| {
             let with_path = firsts.iter().filter(|&(&depot, &(from, to))| faults.has_path(depot as usize, from, to));
@@ -155,12 +160,14 @@ impl<'a> Tally<'a> {
         }
         let mut figures = json!({
             "spacing_mean_ms": self.spacings.iter().sum::<Millis>() / self.spacings.len().max(1) as Millis,
+            "recovery_steady_p99_ms": p99(recoveries.iter().filter(|it| it.from >= STEADY_FROM).map(|it| it.took).collect()),
+            "waived_steady_fraction": fraction(STEADY_FROM, |it| it.is_waived),
             "recovery_p50_ms": recoveries.get(recoveries.len() / 2).map(|it| it.took),
             "recovery_p99_ms": p99(recoveries.iter().map(|it| it.took).collect()),
             "ingress_mean": round(self.ingress[seconds] as f64 / limit / seconds as f64),
             "ingress_worst_60s": round(worst_minute as f64 / limit / 60.0),
-            "waived_fraction": fraction(|it| it.is_waived),
-            "stale_fraction": fraction(|it| it.is_stale),
+            "waived_fraction": fraction(0, |it| it.is_waived),
+            "stale_fraction": fraction(0, |it| it.is_stale),
             "coverage_age_p99_ms": p99(owed.iter().map(|it| it.age).collect()),
             "first_alert_p99_ms": delay(&self.first_alerts),
             "first_listing_p99_ms": delay(&self.first_listings),

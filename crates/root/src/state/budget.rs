@@ -124,6 +124,8 @@ pub(super) struct Budget {
     /// The part of a minute that has been entered on hubs' word, in the units of a [`Usage`].
     inherited: u64,
     standstills: Standstills,
+    /// When this state was loaded from the vault, until a hub has shown that there was a later one.
+    loaded_at: Option<Mono>,
     /// What all hubs' routine reports need, in bytes a second.
     routine: u64,
     /// When the limit was last in use, and what may be granted beyond the surplus in this tick if that is long ago.
@@ -142,7 +144,7 @@ impl Budget {
         let reset =
             |account: &Account| Account { credit: account.credit.map(|_| Credit::default()), ..Account::default() };
         let accounts = self.accounts.iter().map(|(&hub, account)| (hub, reset(account))).collect();
-        *self = Budget { accounts, ..Budget::default() };
+        *self = Budget { accounts, visitors: std::mem::take(&mut self.visitors), ..Budget::default() };
     }
 
     /// Enters bytes that needed no credit: handshakes, acknowledgements and pings. A figure below zero corrects the latest.
@@ -240,8 +242,8 @@ impl Budget {
         let debts: u64 = self.accounts.values().map(|account| limit.kept_for_dials(account.dial_debt)).sum();
         // Restored roots never heard of the dials that found no root, and each hub acknowledges a sync and the catalog's history.
         // That is kept out of the minute, or hubs would hand it on, and it would add up over a run of restores.
-        let uncounted =
-            if self.follows_a_restore(now) { limit.hubs * limit.kept_for_dials(HANDSHAKE_BYTES) } else { 0 };
+        let dials = || limit.hubs * limit.kept_for_dials(HANDSHAKE_BYTES) + self.visitors.one_round(limit);
+        let uncounted = if self.follows_a_restore(now) { dials() } else { 0 };
         (limit.usable() + debts).saturating_sub(uncounted + minutes.max().unwrap_or(0))
     }
 
@@ -282,8 +284,19 @@ impl Budget {
         usage
     }
 
+    pub fn note_load(&mut self, now: Mono) {
+        self.loaded_at = Some(now);
+    }
+
     /// Takes a hub's word for the minute before these roots were restored. Later hubs may add what the first had not heard.
     pub fn inherit(&mut self, now: Mono, usage: Usage, age: Duration, limit: Limit) {
+        // A vault that was behind has an earlier part of the same minute.
+        if let Some(loaded_at) = self.loaded_at.take().filter(|_| !self.follows_a_restore(now)) {
+            self.minute.forget_before(loaded_at);
+            self.accounts.values_mut().for_each(|account| account.written_off.retain(|it| it.0 >= loaded_at));
+            self.standstills.forget();
+            self.inherited = 0;
+        }
         let parts = usage.0.into_iter().zip(0..).map(|(part, no)| (now - age.min(MINUTE) - no * Usage::PART, part));
         let parts = Vec::from_iter(parts.filter(|part| now - part.0 < MINUTE && part.1 > 0));
         let total = parts.iter().map(|part| u64::from(part.1)).sum::<u64>().min(200);

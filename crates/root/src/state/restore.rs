@@ -182,6 +182,7 @@ impl State {
     pub(super) fn await_most_hubs(&mut self, accepts_an_epoch: bool) {
         let Restore { origin, have_more, outsiders, witnesses, put_off, .. } = std::mem::take(&mut self.restore);
         let wait = Wait::MostHubs { accepts_an_epoch };
+        self.budget.note_load(self.now);
         self.restore =
             Restore { origin, wait, was_loaded: true, have_more, outsiders, witnesses, put_off, ..Restore::default() };
     }

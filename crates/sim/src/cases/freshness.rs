@@ -70,7 +70,8 @@ fn a_link_that_is_always_slow_errs_towards_stale() {
 /// The other hub is throttled meanwhile.
 fn watch_a_dead_hub_whose_depot_is_off(limit_ppm: u64) {
     let mut plan = Plan::quiet(&[20, 1], 2, costly().zip(0..).map(|(it, no)| (format!("q{no}"), it)).collect());
-    plan.tuning.limit_ppm = limit_ppm;
+    // This beat is too long to be doubled, which would end the throttling.
+    (plan.tuning.limit_ppm, plan.tuning.beat) = (limit_ppm, tiertrack_protocol::time::Duration::from_millis(2100));
     let mut world = World::new(plan, false).unwrap();
     world.plan.tolerated = vec![Gap::ThrottledBelowThreeQuarters];
     world.run_for(40_000).unwrap();

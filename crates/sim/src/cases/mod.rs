@@ -79,6 +79,7 @@ mod shared_log_times;
 mod short_budgets;
 mod silent_holders;
 mod slow_copies;
+mod spacing;
 mod stale_spells;
 mod storage;
 mod strays;

@@ -48,6 +48,10 @@ impl Minute {
         while self.0.pop_front_if(|oldest| now - oldest.0 > WINDOW).is_some() {}
     }
 
+    pub fn forget_before(&mut self, time: Mono) {
+        self.0.retain(|entry| entry.0 >= time);
+    }
+
     /// Makes the entries up to this time older.
     pub fn age(&mut self, up_to: Mono, by: Duration) {
         self.0.iter_mut().filter(|entry| entry.0 <= up_to).for_each(|entry| entry.0 = entry.0 - by);

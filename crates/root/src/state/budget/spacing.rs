@@ -18,13 +18,11 @@ impl Budget {
     }
 
     pub(super) fn choose_spacing(&mut self, now: Mono, limit: Limit) {
-        let percent = match self.spacing {
-            Spacing::OneBeat => SPACED_FROM_PERCENT,
-            Spacing::TwoBeats => SPACED_UNTIL_PERCENT,
-        };
         let keeps_fresh = Spacing::TwoBeats.time(limit.beat) <= limit.fresh_spacing();
+        let runs_at = |percent| self.runs_at(now, limit, MINUTE, percent);
         // A burst shows at once that the minute will be full.
-        let is_short = self.runs_at(now, limit, MINUTE, percent) || self.surplus(now, limit) == 0;
+        let is_short = runs_at(SPACED_UNTIL_PERCENT)
+            && (self.spacing == Spacing::TwoBeats || runs_at(SPACED_FROM_PERCENT) || self.surplus(now, limit) == 0);
         self.spacing = if is_short && keeps_fresh { Spacing::TwoBeats } else { Spacing::OneBeat };
     }
 }

@@ -30,6 +30,13 @@ pub(super) struct Standstills {
     serving_since: Option<Mono>,
 }
 
+impl Standstills {
+    /// Call when the entries that they held back have been replaced.
+    pub fn forget(&mut self) {
+        self.recent.clear();
+    }
+}
+
 impl Budget {
     pub fn clock(&self, now: Mono) -> Mono {
         now + self.standstills.made_up

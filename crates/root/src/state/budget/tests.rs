@@ -289,6 +289,21 @@ fn restored_roots_do_not_count_the_credit_that_hubs_had_left() {
 }
 
 #[test]
+fn a_minute_that_a_vault_and_a_hub_both_have_counts_once() {
+    let (mut budget, unit) = (Budget::default(), usage_unit(LIMIT));
+    budget.follow_leader(at(0), 1);
+    (41..=100).for_each(|second| budget.charge(at(second), unit as i64));
+    budget.note_load(at(100));
+    budget.follow_leader(at(100), 2);
+    budget.charge(at(100), 7);
+    budget.inherit(at(100), Usage([3; 30]), Duration::ZERO, LIMIT);
+    // The time that another hub makes up for has passed for the first one's word already.
+    budget.hear_elapsed(at(95), Duration::from_secs(30));
+    budget.tick(at(100), TICK, LIMIT, |_| 1);
+    assert_eq!(budget.sent_within(at(100), MINUTE), 90 * unit + 7);
+}
+
+#[test]
 fn restored_roots_leave_room_for_dials_that_nobody_counted() {
     let (mut budget, now) = (Budget::default(), at(100));
     let usage = Usage(std::array::from_fn(|part| if part < 24 { 7 } else { 0 }));

@@ -19,8 +19,8 @@ const MOST_KEPT_PART: u64 = 3;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Visitors(BTreeMap<String, Mono>);
 
-fn cost_of_a_visit(limit: Limit) -> u64 {
-    limit.kept_for_dials(HANDSHAKE_BYTES) + REFUSAL_BYTES
+fn cost_of(visits: u64, limit: Limit) -> u64 {
+    (visits * (limit.kept_for_dials(HANDSHAKE_BYTES) + REFUSAL_BYTES)).min(limit.usable() / MOST_KEPT_PART)
 }
 
 impl Visitors {
@@ -29,16 +29,21 @@ impl Visitors {
         self.0.retain(|_, at| now - *at < 3 * REFUSED_WAIT);
     }
 
+    /// What a visit from each costs.
+    pub fn one_round(&self, limit: Limit) -> u64 {
+        cost_of(self.0.len() as u64, limit)
+    }
+
     /// What they may send in so much time from now.
     pub fn expected(&self, now: Mono, time: Duration, limit: Limit) -> u64 {
         let visits = |&at: &Mono| ((now - at + ANSWER).min(REFUSED_WAIT) + time).max(Duration::ZERO) / REFUSED_WAIT;
-        (self.0.values().map(visits).sum::<i64>() as u64 * cost_of_a_visit(limit)).min(limit.usable() / MOST_KEPT_PART)
+        cost_of(self.0.values().map(visits).sum::<i64>() as u64, limit)
     }
 }
 
 impl Budget {
     pub fn charge_visit(&mut self, now: Mono, name: String, limit: Limit) {
-        self.minute.enter(now, Counted, cost_of_a_visit(limit));
+        self.minute.enter(now, Counted, cost_of(1, limit));
         self.visitors.0.insert(name, now);
     }
 }
