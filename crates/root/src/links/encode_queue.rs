@@ -18,7 +18,7 @@ use tiertrack_protocol::{Conn, Traffic};
 
 /// A message with more grants than this takes about as long as handing it over.
 const FEW_GRANTS: usize = 100;
-/// The most places in a job, and the most configs. Either is some milliseconds of work at each end.
+/// The most places or revised members in a job, and the most configs. Either is some milliseconds of work at each end.
 const PIECE: (usize, usize) = (48, 6);
 /// Messages that may wait on one link. An honest hub waits for each answer before it asks again.
 const MOST_UNSENT: usize = 1000;
@@ -138,10 +138,13 @@ impl EncodeQueue {
         self.busy += 1;
         let (mut job, link) = (self.lend(conn)?, self.links.get_mut(&conn)?);
         // A job is short, since no heartbeat passes it. And the hub can decode one piece while the next is encoded.
-        let is_slow = |draft: &Draft| matches!(draft.message, RootToHub::Places(_) | RootToHub::Revise(_));
-        if let Some(last) = job.messages.iter().position(is_slow) {
-            let later = job.messages.split_off(last + 1);
-            link.unsent.extend(job.messages[last].split_places(PIECE).into_iter().chain(later));
+        let mut room = PIECE;
+        let fills = |(at, draft): (usize, &mut Draft)| {
+            let rest = draft.fit_in(&mut room);
+            (rest.is_some() || room.0 == 0).then_some((at, rest))
+        };
+        if let Some((last, rest)) = job.messages.iter_mut().enumerate().find_map(fills) {
+            link.unsent.extend(rest.into_iter().chain(job.messages.split_off(last + 1)));
             // To wait behind other hubs would part its burst of depots. Revisions take turns, and begin with what is urgent.
             link.ticket = link.unsent.first().filter(|it| matches!(it.message, RootToHub::Places(_))).and(Some(ticket));
         }

@@ -121,14 +121,19 @@ impl From<RootToHub> for Draft {
 }
 
 impl Draft {
-    /// Leaves this one with no more than so many places and configs, and returns the rest.
-    pub fn split_places(&mut self, (most, most_configs): (usize, usize)) -> Option<Draft> {
+    /// Takes what it can of the `room` for so many depots and so many configs, and returns the places that do not fit. A revision is not split.
+    pub fn fit_in(&mut self, room: &mut (usize, usize)) -> Option<Draft> {
+        if let RootToHub::Revise(revision) = &self.message {
+            room.0 = room.0.saturating_sub(revision.members.len());
+        }
         let RootToHub::Places(places) = &mut self.message else { return None };
         let has_config = |place: &Place| self.lacks.as_ref().is_some_and(|it| it.depots.contains(&place.depot));
-        let mut with_configs = (0..places.len().min(most)).filter(|&at| places[at].1.as_ref().is_some_and(has_config));
-        let count = with_configs.nth(most_configs).unwrap_or(most);
-        let rest = (places.len() > count).then(|| places.split_off(count))?;
-        Some(Draft { message: RootToHub::Places(rest), lacks: self.lacks.clone() })
+        let is_too_many = |(_, place): &(String, Option<Place>)| {
+            let configs = usize::from(place.as_ref().is_some_and(has_config));
+            room.0.checked_sub(1).zip(room.1.checked_sub(configs)).map(|left| *room = left).is_none()
+        };
+        let count = places.iter().position(is_too_many)?;
+        Some(Draft { message: RootToHub::Places(places.split_off(count)), lacks: self.lacks.clone() })
     }
 
     pub fn finish(self, key: &dyn Notary) -> RootToHub {
