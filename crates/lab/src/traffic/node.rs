@@ -39,7 +39,7 @@ pub fn depot_config<'a>(hubs: impl Iterator<Item = &'a String>, boot: u64) -> ti
 /// Sends a depot its readings. It is called each second, with the time.
 pub type Feed = Box<dyn FnMut(&mut Depot<MemoryLog>, Millis) + Send>;
 
-pub fn feed_from(mut trace: DepotTrace) -> Feed {
+pub fn feed_from(mut trace: DepotTrace, trims_log: bool) -> Feed {
     Box::new(move |depot, at| {
         let samples = trace.step(START + at);
         let batch = samples.iter().map(|sample| {
@@ -47,7 +47,7 @@ pub fn feed_from(mut trace: DepotTrace) -> Feed {
         });
         // It refuses readings until it has reached the root.
         if depot.ingest(now(at), batch).is_ok()
-            && let Some(confirmed) = depot.status(now(at)).confirmed
+            && let Some(confirmed) = depot.status(now(at)).confirmed.filter(|_| trims_log)
         {
             depot.log_mut().trim(confirmed - KEPT).expect("memory does not fail");
         }

@@ -282,6 +282,8 @@ impl World {
         let (mut nodes, hubs) = (Vec::new(), Vec::from_iter(fleet.hubs.iter().map(|hub| hub.name.clone())));
         let siblings = |hub: &String| fleet.depots.iter().filter(|depot| depot.hub == *hub).count();
         let siblings = Vec::from_iter(hubs.iter().map(siblings));
+        // A new layout may need older readings, and these hubs keep no copies.
+        let trims_logs = !matches!(args.fault, Some(Fault::Query | Fault::Relabel));
         for (depot, trace) in fleet.depots.iter().zip(Traces::new(fleet, args.shape.seed, args.profile).depots) {
             let home = hubs.iter().position(|hub| *hub == depot.hub).unwrap_or(0);
             let order = hub::hubs_in_order(&depot.name, home, siblings[home], hubs.len());
@@ -291,7 +293,7 @@ impl World {
             );
             nodes.push(Node::new(
                 &depot.name,
-                Machine::Depot(machine, feed_from(trace), rng.random_range(0..1000)),
+                Machine::Depot(machine, feed_from(trace, trims_logs), rng.random_range(0..1000)),
                 args.parts,
             ));
         }
