@@ -12,6 +12,7 @@ use super::fixtures::{
 use crate::action::Action;
 use crate::clock::{DAY, HOUR};
 use crate::excursions::Rule;
+use crate::net::Weather;
 use crate::plan::Plan;
 use crate::question::{Column, Condition, Question};
 use crate::roster::Node;
@@ -140,6 +141,16 @@ fn a_debt_outlasts_a_new_query_a_relabel_and_a_sensors_retirement() {
 #[test]
 fn a_debt_outlasts_an_amendment() {
     meets(plan(), &[(Action::AddSensor { depot: 3 }, 3000), (Action::DeleteQuery { number: 0 }, 0)]);
+}
+
+#[test]
+fn a_payment_may_cross_with_an_amendment() {
+    let plan = Plan { weather: Weather { latency: 200, ..plan().weather }, ..plan() };
+    let edits = (0..12).map(|turn| match turn % 2 {
+        0 => (Action::DeleteQuery { number: turn / 2 % 3 }, 700),
+        _ => (Action::PutQuery { number: turn / 2 % 3, seed: turn as u64 }, 1100),
+    });
+    meets(plan, &Vec::from_iter(edits));
 }
 
 #[test]
