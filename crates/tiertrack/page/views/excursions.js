@@ -15,6 +15,7 @@ import { Badge, Card, Trouble, useFetch } from "./parts.js";
 
 const RULES_REFETCH_MS = 30_000;
 const HISTORY_REFETCH_MS = 10_000;
+const MOST_LACKING = 5;
 /** One that the roots learned of this long after it ended was over before anyone could have known. */
 const LATE_MS = 10_000;
 /** A depot does not hear of the control room's notes. */
@@ -113,8 +114,16 @@ function Past({ at: { rule, sensor, open, acknowledged, explained, after } }) {
   const title = `${TITLES[Object.keys(SORTS).find((name) => isAsked(SORTS[name]))] ?? "Every excursion"}${sensor ? ` of ${sensor}` : ""}, newest first`;
   return html`
     <${Trouble} fetched=${fetched} />
+    ${data?.lacking && html`<${Lacking} depots=${Object.entries(data.lacking)} />`}
     ${data && html`<${List} title=${title} name="history" list=${data} aside=${older} />`}
   `;
+}
+
+/** @param {{depots: [string, [number, number]][]}} props Each owes runs, or has read them without a part of its log, around those times. */
+function Lacking({ depots }) {
+  const named = depots.slice(0, MOST_LACKING).map(([name, [from, to]]) => `${name} around ${moment(from)} to ${moment(to)} UTC`);
+  const more = depots.length > named.length ? [`and ${plural(depots.length - named.length, "other depot")}`] : [];
+  return depots.length > 0 && html`<p class="problem lacking">For want of some log, this may lack excursions of ${[...named, ...more].join(", ")}.</p>`;
 }
 
 /** `name` keeps a note for the whole list. `chosen` is the id of one to pick out, and `filter` finds any that do not fit. */

@@ -190,3 +190,16 @@ fn a_wall_screen_keeps_its_overview_when_a_query_is_added() {
     page.see(".watched .card", "This query has been deleted");
     assert_eq!(page.errors, [""; 0]);
 }
+
+#[test]
+fn the_history_names_each_depot_whose_excursions_it_may_lack() {
+    let (_network, _sensors, mut page) = open();
+    let list =
+        json!({"excursions": [], "next": null, "lacking": {"d1": [1_796_083_200_000_i64, 1_796_086_800_000_i64]}});
+    page.evaluate(&format!(
+        "const plain = fetch; window.fetch = async (url, options) => url.includes('excursions?') ? Response.json({list}) : plain(url, options); 0"
+    ));
+    go(&mut page, "#/excursions?history=yes");
+    page.see(".lacking", "may lack excursions of d1 around 2026-12-01");
+    assert_eq!(page.errors, [""; 0]);
+}

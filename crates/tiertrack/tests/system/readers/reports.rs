@@ -9,7 +9,7 @@ use tiertrack_protocol::rejections::Reason;
 use tiertrack_query::{Record, Time};
 
 use super::past::{MINUTE, Past, assert_has, hour, steady};
-use crate::common::RUNTIME;
+use crate::common::{RUNTIME, tiertrack};
 
 const DEPOT_HEADER: &str = "tiertrack-depot";
 const ACME: &str = "sensor,depot,customer,period s,d0,acme,15m";
@@ -28,11 +28,17 @@ fn root_with(excursions: &[Value], only: Value) -> Router {
         .route("/api/v1/whoami", get(Json(json!({"name": "ben", "role": "view", "only": only}))))
 }
 
-fn report_from(node: Router, past: &Past, subject: [&str; 2], period: &Range<Time>) -> Vec<String> {
+/// Its URL, and a token's file.
+fn serve(node: Router) -> (String, tempfile::NamedTempFile) {
     let listener = RUNTIME.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let (url, token) = (format!("http://{}", listener.local_addr().unwrap()), tempfile::NamedTempFile::new().unwrap());
     RUNTIME.spawn(axum::serve(listener, node).into_future());
     std::fs::write(&token, "token").unwrap();
+    (url, token)
+}
+
+fn report_from(node: Router, past: &Past, subject: [&str; 2], period: &Range<Time>) -> Vec<String> {
+    let (url, token) = serve(node);
     past.report(&[subject, ["--url", &url], ["--token-file", token.path().to_str().unwrap()]].concat(), period)
 }
 
@@ -272,4 +278,36 @@ fn a_gap_is_blamed_on_rejections_only_if_one_is_known_to_be_of_its_time() {
         past.archive_to(hour(72));
         assert_has(&past.report(&["--sensor", "s"], &(hour(24)..hour(48)))[0], &[expected]);
     }
+}
+
+/// A root with no excursions, for which a depot has read runs without a part of its log in these hours.
+fn root_lacking(depot: &str, hours: Range<i64>) -> Router {
+    let list = json!({"next": null, "excursions": [], "lacking": {depot: [hour(hours.start), hour(hours.end)]}});
+    Router::new()
+        .route("/api/v1/excursions", get(Json(list)))
+        .route("/api/v1/whoami", get(Json(json!({"name": "ben", "role": "view"}))))
+}
+
+#[test]
+fn a_report_warns_of_any_run_that_may_be_missing_from_it_however_far_that_reaches() {
+    // The sensor reads only for an hour at a time, as a door might. A run may stand in between.
+    let mut past = Past::new(ACME);
+    [0, 100, 200].into_iter().for_each(|at| past.upload("s", hour(at + 1), steady(at..at + 1, 4)));
+    past.archive_to(hour(300));
+    let warns = |depot, lacks: Range<i64>, at: i64| {
+        let sections = report_from(root_lacking(depot, lacks), &past, ["--sensor", "s"], &(hour(at)..hour(at + 1)));
+        assert_ne!(sections[0].contains("d0 still owes, or lacked, a part"), sections[0].contains("Excursions: 0"));
+        sections[0].contains("Excursions: unknown")
+    };
+    assert!(warns("d0", 99..102, 100) && !warns("d1", 99..102, 100));
+    assert!(warns("d0", 2..3, 100) && warns("d0", 198..199, 100), "it read nothing in between");
+    assert!(!warns("d0", 2..3, 200) && !warns("d0", 198..199, 0), "its readings in between part the two");
+}
+
+#[test]
+fn the_command_says_what_the_list_lacks() {
+    let (url, token) = serve(root_lacking("d0", 2..3));
+    let output = tiertrack(["excursions", "--url", &url, "--token-file", token.path().to_str().unwrap()]);
+    let said = "this may lack excursions of d0 around 2026-12-01T02:00:00";
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains(said), "{output:?}");
 }

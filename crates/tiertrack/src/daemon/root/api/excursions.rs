@@ -191,3 +191,32 @@ async fn commit(
         other => Err(ApiError::internal(format!("the leader answered {other:?}"))),
     }
 }
+
+#[test]
+fn the_list_says_what_it_lacks_of_each_depot_that_a_token_may_see() {
+    use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor};
+    let depot = |name: &str| FleetDepot { name: name.into(), hub: "h".into(), labels: Vec::new() };
+    let sensor =
+        |depot: &str| FleetSensor { name: format!("at-{depot}"), depot: depot.into(), labels: vec![depot.into()] };
+    let fleet = Fleet {
+        hubs: vec![FleetHub { name: "h".into(), address: None }],
+        depots: ["a", "b"].map(depot).into(),
+        sensor_labels: vec!["customer".into()],
+        sensors: ["a", "b"].map(sensor).into(),
+        ..Fleet::default()
+    };
+    let (mut state, catalog) = (tiertrack_root::State::default(), Catalog::found(&fleet, &Default::default()).unwrap());
+    state.apply(tiertrack_root::Command::Found {
+        catalog: catalog.into(),
+        tuning: Default::default(),
+        admin: [0; 32],
+        time: 0,
+    });
+    let shown = |only: Selector| {
+        let (all, lacking) = (state.excursions_with_owners(), [(0, (1, 2)), (1, (3, 4))]);
+        let list = select(&all, &lacking, (&state.pages(), 0), (&only, ""), &Filter::default());
+        serde_json::to_value(list.ok()).unwrap()["lacking"].to_string()
+    };
+    assert_eq!(shown(Selector::default()), r#"{"a":[1,2],"b":[3,4]}"#);
+    assert_eq!(shown(Selector::from_iter([("customer", "b")])), r#"{"b":[3,4]}"#);
+}

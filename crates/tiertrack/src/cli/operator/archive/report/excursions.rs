@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::Deserialize;
 use tiertrack_archive::Point;
 use tiertrack_protocol::Selector;
-use tiertrack_query::{LONGEST_FOR, Time};
+use tiertrack_query::Time;
 
 use crate::cli::operator::escape;
 use crate::client::Client;
@@ -97,31 +97,28 @@ impl Excursion {
     }
 }
 
-/// Oldest first, and why there may be more, if there may. It fails if restored roots have yet to hear again from a depot that `has_had` the sensor.
+/// By depot, the times around which it owes runs, or has read them without a part of its log.
+pub type Lacking = BTreeMap<String, (Time, Time)>;
+
+/// Oldest first, and what the list lacks of them. It fails if restored roots have yet to hear again from a depot that `has_had` the sensor.
 pub fn excursions(
     root: &Client,
     sensor: &str,
     depot: Option<&str>,
     period: &Range<Time>,
     has_had: impl Fn(&str) -> bool,
-) -> anyhow::Result<(Vec<Excursion>, Option<String>)> {
+) -> anyhow::Result<(Vec<Excursion>, Lacking)> {
     let path = format!("/api/v1/excursions?sensor={}&from={}&to={}", escape(sensor), period.start, period.end - 1);
     let path = path + &depot.map(|depot| format!("&depot={}", escape(depot))).unwrap_or_default();
-    let (mut found, mut after, mut why_fewer) = (Vec::new(), String::new(), None);
+    let (mut found, mut after, mut lacking) = (Vec::new(), String::new(), Lacking::new());
     loop {
         let mut reply = root.get(&format!("{path}{after}"))?;
         let mut awaited = reply["awaited"].as_array().into_iter().flatten().filter_map(|it| it.as_str());
         if let Some(depot) = awaited.find(|&it| has_had(it)) {
             anyhow::bail!("the roots have been restored, and {depot} has yet to report again; connect it");
         }
-        let lacking = serde_json::from_value::<Option<BTreeMap<String, (Time, Time)>>>(reply["lacking"].take())?;
-        // A run that is missing may go on to either side of those times, for as long as it takes to confirm one.
-        let is_near = |(from, to): (Time, Time)| from - LONGEST_FOR < period.end && period.start <= to + LONGEST_FOR;
-        let depot = lacking.into_iter().flatten().find(|(depot, times)| has_had(depot) && is_near(*times));
-        why_fewer =
-            why_fewer
-                .or(depot
-                    .map(|(depot, _)| format!("{depot} still owes some after an outage, or lacked a part of its log")));
+        let all = serde_json::from_value::<Option<Lacking>>(reply["lacking"].take())?;
+        lacking.extend(all.into_iter().flatten().filter(|it| has_had(&it.0)));
         found.extend(serde_json::from_value::<Vec<Excursion>>(reply["excursions"].take())?);
         after = match &reply["next"] {
             serde_json::Value::Null => break,
@@ -133,5 +130,5 @@ pub fn excursions(
     found.retain(|it| first == last || (it.start < last && it.end.is_none_or(|end| end > first || it.start == first)));
     found.reverse();
     found.iter_mut().for_each(|it| it.is_shared = it.values().is_none());
-    Ok((found, why_fewer))
+    Ok((found, lacking))
 }

@@ -1,13 +1,14 @@
 //! One sensor's part of a report, under one set of labels.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::ops::Range;
 use std::pin::pin;
 
 use anyhow::Context;
 use futures_util::TryStreamExt;
-use tiertrack_archive::{Aftermath, Archive, Doubts, Ranges, Rejection, Selection};
-use tiertrack_query::Time;
+use tiertrack_archive::{Aftermath, Archive, Doubts, Point, Ranges, Rejection, Selection, Wanted};
+use tiertrack_query::{LONGEST_FOR, Millis, Time, rfc3339};
 
 use super::eras::{Life, Share};
 use super::excursions::{Excursion, Sight, excursions};
@@ -16,6 +17,9 @@ use super::rejected::{Spell, has_some_in, may_have_some_in, spells};
 use super::subject::{Sensor, Subject};
 use crate::cli::operator::archive::uploads::{Filled, are_filled};
 use crate::client::Client;
+
+/// How far from the times that a depot lacked a reading is sought. A sensor that was silent for longer leaves the doubt.
+const SOUGHT_FOR: Millis = 7 * 86_400_000;
 
 pub struct Section {
     pub sensor: Sensor,
@@ -162,7 +166,7 @@ impl Sources<'_> {
         let Some(root) = self.root else { return Ok((None, None)) };
         let (name, depot) = (&life.guises[0].name, self.subject.depot.as_deref());
         let has_had = |depot: &str| share.depots.iter().any(|it| **it == *depot);
-        let (mut found, why_fewer) = tokio::task::block_in_place(|| excursions(root, name, depot, period, has_had))?;
+        let (mut found, lacking) = tokio::task::block_in_place(|| excursions(root, name, depot, period, has_had))?;
         for it in found.iter_mut().filter(|it| self.may_be_anothers(life, share, it.times())) {
             it.share();
             let is_beyond = it.start < self.period.start || it.times().end > self.period.end;
@@ -173,7 +177,34 @@ impl Sources<'_> {
                 it.withhold_notes();
             }
         }
-        Ok((Some(found), why_fewer))
+        for (depot, times @ (from, to)) in lacking {
+            if !self.is_apart_from(name, times, period).await.unwrap_or(false) {
+                let (from, to) = (rfc3339(from), rfc3339(to));
+                let why = format!("{depot} still owes, or lacked, a part of its log around {from} to {to}");
+                return Ok((Some(found), Some(why)));
+            }
+        }
+        Ok((Some(found), None))
+    }
+
+    /// Whether no run that is missing around these times can reach into the period. One may, however long it is, unless the sensor has
+    /// a reading in between that is a rule's longest `for` from the period. The log that the depot had would then have confirmed it.
+    async fn is_apart_from(
+        &self,
+        sensor: &str,
+        (from, to): (Time, Time),
+        period: &Range<Time>,
+    ) -> anyhow::Result<bool> {
+        let between = match to < period.start {
+            true => to..(period.start - LONGEST_FOR).min(to + SOUGHT_FOR),
+            false => (period.end + LONGEST_FOR).max(from - SOUGHT_FOR)..from,
+        };
+        if between.is_empty() {
+            return Ok(false);
+        }
+        let selection = self.archive.select(Wanted::Sensors([sensor.into()].into()), between.clone()).await?;
+        let has_one = |points: Vec<Point>| ready(points.iter().any(|it| between.contains(&it.time)));
+        Ok(selection.readings(sensor).try_any(has_one).await?)
     }
 }
 
