@@ -112,6 +112,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [The vault](vault.md)
 - [Who vouches that a state is the newest](vouching.md)
 - [Hubs vouch at every start, and only answers wait for them](hubs-vouch-at-every-start.md)
+- [A thaw pages while the roots count nothing](paging-while-nothing-counts.md)
 - [Epochs](epochs.md)
 - [Restored roots wait](restores-wait.md), which those two replace
 - [Histories that have parted are merged](merging-histories.md)

@@ -48,3 +48,9 @@ That guess was as old as restatements, and the long wait had hidden it. Such a r
 We thought of throwing away a round that meets another gap, which would spare a rebuilt depot a restatement for each piece. But a thaw beside log that is gone for good would then never be listed.
 
 Not measured: what the 80 bytes cost at 30,000 depots, and the pass over all cursors that each request for the list now makes.
+
+## What users are told
+
+- **Runs that are given up raise the alarm `unread` for a day.** One may be a thaw that will never page. The cursor has no date for that, so the roots keep one.
+- **`report` warned only within a day of `unread`.** But a door may stand open for a week on one reading. To warn always would mark every later report of that depot as unknown, since the debt is shown for good.
+  So it warns unless the archive has a reading of that sensor in between, a day or more from the period. A run that reached past that reading would have been confirmed by the log that the depot had.

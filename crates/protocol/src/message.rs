@@ -118,7 +118,7 @@ pub enum DepotToHub {
     Lead(Lead),
     /// Repeated while it holds a welcome for them. Answered with [`HubToDepot::Excused`], if the root excuses any.
     Awaiting(crate::fetch::Awaited),
-    /// While it holds its reports: an excursion should page once it is covered to this log time.
+    /// While it holds its reports, or has long had no session: an excursion should page once it is covered to this log time.
     Unlisted(Time),
     /// It has totals with the past of the query that was born in this version, and reports none of that until they are taken. Repeated
     /// at each beat.
@@ -429,6 +429,8 @@ pub enum HubToRoot {
     Busy,
     /// The hub is in the middle of a long step, and still computing. Another of its threads says so for it.
     Working,
+    /// As in [`DepotToHub::Unlisted`], each after the name of a depot that has no place. It is only for roots that give no version yet.
+    Unplaced(Vec<(String, Time)>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -15,8 +15,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Now;
+use tiertrack_protocol::message::DepotToHub;
 use tiertrack_protocol::notes::{Acknowledgement, DepotNote, GivenNote};
-use tiertrack_protocol::time::Duration;
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::STALE_AFTER;
 use tiertrack_query::{Floor, Follower, Log, Millis, News, RuleId, SensorNo, Stage, Time, Tip, is_gone};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -93,6 +95,8 @@ pub struct LocalExcursions {
     listing: Option<Listing>,
     notes: Notes,
     comparing: Comparing,
+    /// When the depot last had a session, or told its hubs what it has without one.
+    unplaced_since: Option<Mono>,
     /// The log time and the rules that were last saved, and the readings that have been read since.
     saved: (Time, BTreeSet<RuleId>, u64),
 }
@@ -115,6 +119,7 @@ impl LocalExcursions {
             listing: None,
             notes: Notes::open(book, files)?,
             comparing: Comparing::default(),
+            unplaced_since: None,
             saved,
         })
     }
@@ -294,14 +299,22 @@ impl LocalExcursions {
         self.listing = listing;
     }
 
-    /// A session that holds reads no further in the log, so only this list knows what has happened since.
-    fn tell_of_unlisted<L: Log>(&self, depot: &mut Depot<L>, now: Now) {
+    /// With no session, or one that holds, nothing else reads the log. So only this list knows what has happened since.
+    fn tell_of_unlisted<L: Log>(&mut self, depot: &mut Depot<L>, now: Now) {
         let newest = || self.progress.record.all().filter_map(LocalExcursion::pages_from).max();
         if let Some(session) = &mut depot.session
             && let Some(word) = session.word_of_unlisted(newest)
         {
             depot.parents.send(now.mono, session.conn, word, &mut depot.out);
         }
+        let since = self.unplaced_since.filter(|_| depot.session.is_none() && !depot.is_retired());
+        let is_due = since.is_some_and(|at| now.mono - at >= STALE_AFTER);
+        if let Some(at) = is_due.then(newest).flatten().filter(|&at| at > depot.confirmed) {
+            for conn in depot.parents.open() {
+                depot.parents.send(now.mono, conn, DepotToHub::Unlisted(at), &mut depot.out);
+            }
+        }
+        self.unplaced_since = since.filter(|_| !is_due).or(Some(now.mono));
     }
 
     /// A rebuilt disk has only the end of its log. An open run's id needs the start of that run, and an explanation that of a spell.

@@ -99,6 +99,7 @@ impl Hub {
             (DepotToHub::Unlisted(at), Stage::Opened | Stage::Flowing) => {
                 member.into_iter().for_each(|member| member.hear_unlisted(at, clock))
             }
+            (DepotToHub::Unlisted(at), Stage::Idle) => self.uplink.hear_unplaced(link.name(), at),
             (DepotToHub::Lead(lead), Stage::Welcomed) => self.hear_lead(conn, lead)?,
             // It may have an excursion.
             (DepotToHub::Report(_), Stage::Idle) if link.is_quiet() => self.chores.queue_welcome(conn, false),

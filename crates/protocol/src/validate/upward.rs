@@ -36,6 +36,10 @@ pub fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
         ),
         HubToRoot::OfferArchiveAt(_, url) => require(url.len() <= LONGEST_URL, "its archive's URL is too long"),
         HubToRoot::Unlisted(depots) => require(depots.len() <= MOST_DEPOTS, "it names too many depots"),
+        HubToRoot::Unplaced(depots) => require(
+            depots.len() <= MOST_DEPOTS && depots.iter().all(|(name, _)| name.len() <= LONGEST_NAME),
+            "it names too many depots",
+        ),
         HubToRoot::Suspect(name) => require(name.len() <= LONGEST_NAME, "it suspects a name that is too long"),
         HubToRoot::Awaiting(waits) => require(
             waits.len() <= MOST_DEPOTS && waits.iter().all(|(name, it)| name.len() <= LONGEST_NAME && it.is_bounded()),

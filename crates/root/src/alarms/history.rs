@@ -27,7 +27,7 @@ pub(super) fn signs(state: &State) -> Vec<(Trouble, Sign)> {
     let doubt = state.why_disks_are_doubted().map(|why| {
         let meanwhile = match state.counts_in_doubt() {
             true => "excursions page, but no token is taken",
-            false => "no reading counts, and no excursion pages",
+            false => "no reading counts, and an excursion pages only as `unlisted`",
         };
         (Trouble::Epoch, Sign::Present { reason: format!("{meanwhile}: {why}"), patience: AWAITED_FOR })
     });

@@ -5,7 +5,7 @@ use tiertrack_protocol::timing::LOSS_STANDS_FOR;
 use tiertrack_query::{Time, rfc3339};
 
 use super::signs::{ARCHIVE_BEHIND_FOR, ARCHIVE_LAG, Sign, cause};
-use crate::Cause;
+use crate::{Cause, State, Trouble};
 
 /// The count is the depot's own word, and must not take all the room for causes in a round. Past this, only a loss is news.
 const MOST_DAMAGED_FILES: u16 = 200;
@@ -70,6 +70,21 @@ pub(super) fn loss(source: &Source) -> Sign {
     } else {
         Sign::Several { reason: reasons.join(". Also, "), causes }
     }
+}
+
+/// The depots that have lately given up reading some runs again. One of those may be an excursion that will never page.
+pub(super) fn unread(state: &State, now: Time) -> Vec<(Trouble, Sign)> {
+    let sign = |times @ (from, to): (Time, Time)| {
+        let reason = format!(
+            "it lacked a part of its log, and can no longer correct its runs from around {} to {}. Look at its sensors' readings \
+             of that time",
+            rfc3339(from),
+            rfc3339(to)
+        );
+        Sign::Several { reason, causes: [(cause(times), 0)].into() }
+    };
+    let depots = state.runs_given_up_since(now - LOSS_STANDS_FOR);
+    depots.map(|(depot, times)| (Trouble::Unread(depot.into()), sign(times))).collect()
 }
 
 fn stretch(from: Time, to: Time) -> String {

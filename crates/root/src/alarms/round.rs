@@ -58,6 +58,7 @@ fn read_nodes(
     let matters =
         |(trouble, sign): &(Trouble, Sign)| !matches!(sign, Sign::Absent(_)) || record.latest.contains_key(trouble);
     signs.of.extend(root.read(signs::unlisted));
+    signs.of.extend(root.read(|state| super::losses::unread(state, time)));
     signs.of.extend(root.read(signs::awaited_holders));
     root.read(|state| signs.explain_archive_lag(&state.hubs_awaited_for_archive()));
     signs.of.extend(clocks::signs(around, time).filter(matters));

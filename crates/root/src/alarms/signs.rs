@@ -188,8 +188,9 @@ pub fn expiry(end: Time, warning: Millis, now: Time) -> Sign {
 }
 
 pub fn unlisted(state: &State) -> Vec<(Trouble, Sign)> {
+    let awaited = if state.counts_nothing() { "the roots to count again" } else { "the traffic limit" };
     let sign = |at| {
-        let reason = format!("it was confirmed at {}, and is waiting for the traffic limit", rfc3339(at));
+        let reason = format!("it was confirmed at {}, and is waiting for {awaited}", rfc3339(at));
         Sign::Present { reason, patience: STALE_FOR }
     };
     state.depots_with_unlisted_excursions().map(|(depot, at)| (Trouble::Unlisted(depot.into()), sign(at))).collect()

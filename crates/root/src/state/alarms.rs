@@ -86,7 +86,7 @@ pub enum Trouble {
     Pending(String),
     /// The named depot has a sensor that sends only late readings.
     OnlyLate(String),
-    /// The named depot has a new excursion, whose report is waiting for the traffic limit.
+    /// The named depot has a new excursion, whose report is waiting for the traffic limit or for the roots.
     Unlisted(String),
     /// No answer is given until the named depot has sent again what was covered before a migration.
     CoverageAwaited(String),
@@ -94,6 +94,8 @@ pub enum Trouble {
     VaultBehind,
     /// No answer is given until an operator accepts a restore that has taken coverage back.
     Epoch,
+    /// The named depot has read runs without a part of its log, and nothing will read them again.
+    Unread(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -188,6 +190,9 @@ impl Trouble {
             }
             Self::Unlisted(depot) => {
                 ("unlisted", "TiertrackExcursionUnlisted", "critical", "has an excursion on the way", Depot(depot))
+            }
+            Self::Unread(depot) => {
+                ("unread", "TiertrackExcursionsUnread", "critical", "may have had an unlisted excursion", Depot(depot))
             }
             Self::Held(depot) => ("held", "TiertrackDepotHeld", "critical", "is held", Depot(depot)),
             Self::HistoryAwaited(hub) => {

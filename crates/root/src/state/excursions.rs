@@ -31,6 +31,7 @@ mod paging_tests;
 mod recalled;
 mod restating;
 mod suspended;
+mod unread;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref};
@@ -215,6 +216,9 @@ pub struct ExcursionRecord {
     /// Where each depot's note was put that the id which it was written on would not find again, by a digest of the note.
     #[serde(default)]
     placed_notes: Shared<BTreeMap<u64, ExcursionId>>,
+    /// When each depot last gave up some runs.
+    #[serde(default)]
+    given_up_at: Shared<BTreeMap<DepotId, Time>>,
     /// It is made when it is first needed.
     #[serde(skip)]
     by_sensor: OnceLock<BySensor>,
@@ -394,6 +398,7 @@ impl State {
         events.iter().for_each(|event| self.note_number(report, event));
         self.note_retirements_shown(depot, before);
         self.note_ends_in_look_back(depot);
+        self.note_runs_given_up(depot, before);
         self.expire_explanations(Some(depot));
         self.attach_unmatched_notes(depot, before, events);
     }

@@ -27,7 +27,7 @@ impl State {
         clock: LeaderClock,
         event: LinkEvent,
     ) -> Option<LinkEvent> {
-        use HubToRoot::{Elapsed, HasHistory, History, KnowsOfLater, Resumed, WallClock};
+        use HubToRoot::{Elapsed, HasHistory, History, KnowsOfLater, Resumed, Unplaced, WallClock};
         let is_of_the_link = matches!(
             event,
             LinkEvent::Heard {
@@ -35,7 +35,8 @@ impl State {
                 ..
             }
         );
-        if is_of_the_link || !self.may_know_better(hub) {
+        let is_only_for_an_alarm = matches!(event, LinkEvent::Heard { message: Unplaced(_), .. });
+        if is_of_the_link || is_only_for_an_alarm || !self.may_know_better(hub) {
             return Some(event);
         }
         let held = self.held_back.0.entry(hub).or_insert((link, Vec::new()));

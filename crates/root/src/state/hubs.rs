@@ -290,6 +290,7 @@ impl State {
             HubToRoot::Unheard(depots) => return self.hubs[hub as usize].witness.unheard = Some((depots, self.ticks)),
             HubToRoot::Unlisted(depots) => return self.hear_unlisted(hub, depots, cost),
             HubToRoot::WantBulk(bytes) => return self.budget.want_bulk(hub, bytes, self.limit()),
+            HubToRoot::Unplaced(depots) => return self.hear_unplaced(depots),
             HubToRoot::Afresh => self.orphan(hub),
             HubToRoot::Presence(changes) => self.hear_presence(hub, changes),
             HubToRoot::Gone(depots) => self.hear_gone(hub, depots),

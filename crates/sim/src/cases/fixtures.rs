@@ -141,3 +141,12 @@ pub(super) fn give_up_on(world: &mut World, hub: Node, millis: Millis) {
     world.control.administer(world.now, Command::Admin { who: "operator".into(), time: 0, change }, None);
     demand_promises(world, millis);
 }
+
+/// Whether a leader that judges alarms for the next six seconds raises this one.
+pub(super) fn would_raise(world: &mut World, trouble: &tiertrack_root::Trouble) -> bool {
+    let mut judge = tiertrack_root::alarms::Judge::default();
+    (0..7).any(|_| {
+        world.run_for(1000).unwrap();
+        world.control.judge_round(world.now, &mut judge).unwrap().raise.iter().any(|it| it.0 == *trouble)
+    })
+}

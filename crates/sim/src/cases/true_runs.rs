@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use tiertrack_query::{Log, Reading, SensorNo, Time};
+use tiertrack_root::Trouble;
 
 use super::fixtures::{
     BACKUP, COLD, CUT, DEPOT, MEND, RESTORE, START, WARM, WIPE, delete_rule, demand_promises, hushed, now, plan, play,
-    put_rule, read,
+    put_rule, read, would_raise,
 };
 use super::listings::{finish_looking_back, put, slow_to_look_back};
 use super::{HOME, calm};
@@ -107,11 +108,15 @@ fn a_recheck_that_is_owed_outlives_its_sensor() {
 #[test]
 fn a_recheck_that_is_owed_when_its_rule_ends_is_shown_for_good() {
     let (mut world, start) = with_a_recheck_owed(COLD);
+    let trouble = Trouble::Unread("d1".into());
+    assert!(!would_raise(&mut world, &trouble));
     delete_rule(&mut world);
     play(&mut world, &[(MEND, 20_000)]);
+    assert!(would_raise(&mut world, &trouble));
     bring_into_reach(&mut world);
     assert_eq!(listed_at_rest(&mut world, start), []);
     assert!(is_shown_as_unread(&world, start));
+    assert_eq!(world.control.state.runs_given_up_since(now(&world)).count(), 0, "its alarm would stand for good");
 }
 
 #[test]

@@ -2,10 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use super::fixtures::{COLD, CUT, DEPOT, MEND, START, WARM, delete_rule, now, play, read};
-use super::on_site::{at_depot, staffed};
+use super::calm;
+use super::fixtures::{
+    COLD, CUT, DEPOT, MEND, START, WARM, delete_rule, hushed, now, plan, play, put_rule, read, would_raise,
+};
+use super::on_site::{at_depot, staffed, warm_up};
 use crate::action::Action;
+use crate::control::VaultFault;
+use crate::plan::Plan;
+use crate::roster::Node;
+use crate::world::World;
 use tiertrack_query::{Millis, Reading};
+use tiertrack_root::Trouble;
 
 /// The power is off for 130 s, and the uplink stays down.
 fn the_siren_sounds_after_a_power_cut(error: Millis) {
@@ -68,4 +76,51 @@ fn a_new_thaw_is_listed_though_a_slow_clock_keeps_the_last_one_open() {
         world.run_for(4000).unwrap();
     }
     assert_eq!(at_depot(&world).len(), 2);
+}
+
+/// It has three hubs, and has had an excursion that is over.
+fn staffed_with_a_vault() -> World {
+    let mut world = hushed(Plan { has_staff: true, roster: calm(3, 2).roster, ..plan() });
+    world.add_vault();
+    put_rule(&mut world, 5000);
+    warm_up(&mut world);
+    read(&mut world, 0, COLD, 10_000);
+    world
+}
+
+/// Its depot has started again, so it does not know that its earlier excursion is listed.
+fn a_thaw_pages_though_nothing_counts(world: &mut World) {
+    let trouble = Trouble::Unlisted("d1".into());
+    play(world, &[(Action::Reboot { depot: 1, error: 0 }, 60_000)]);
+    assert!(!would_raise(world, &trouble));
+    warm_up(world);
+    world.run_for(13_000).unwrap();
+    assert!(would_raise(world, &trouble) && world.control.state.counts_nothing());
+}
+
+#[test]
+fn a_thaw_pages_while_a_loaded_vault_awaits_most_hubs() {
+    for left in 0..3 {
+        let (mut world, others) = (staffed_with_a_vault(), (0..3).filter(|&hub| hub != left).map(Node::Hub));
+        others.clone().for_each(|node| play(&mut world, &[(Action::Kill { node }, 0)]));
+        play(&mut world, &[(Action::LoseRoots, 0)]);
+        a_thaw_pages_though_nothing_counts(&mut world);
+        others.for_each(|node| play(&mut world, &[(Action::Start { node }, 30_000)]));
+        let state = &world.control.state;
+        assert_eq!((state.depots_with_unlisted_excursions().count(), state.excursions().open().count()), (0, 1));
+    }
+}
+
+#[test]
+fn a_thaw_pages_while_disks_that_are_known_to_be_old_await_the_vault() {
+    let mut world = staffed_with_a_vault();
+    let image = world.control.state.snapshot();
+    // The judges would take the image for coverage that has gone back.
+    world.has_own_checker = true;
+    put_rule(&mut world, 5500);
+    world.run_for(30_000).unwrap();
+    world.set_vault(VaultFault::Down);
+    world.while_roots_are_down(|world| world.control.start_from_an_image(world.now, &image)).unwrap();
+    a_thaw_pages_though_nothing_counts(&mut world);
+    assert!(world.control.state.awaits_the_vault());
 }

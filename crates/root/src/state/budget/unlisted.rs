@@ -1,4 +1,4 @@
-//! Depots with a new excursion whose report is waiting for credit. Each has an alarm until that arrives.
+//! Depots with a new excursion whose report is waiting for credit, or for the roots to count again. Each has an alarm until that arrives.
 
 use tiertrack_query::{DepotId, HubId, Time};
 
@@ -9,14 +9,29 @@ impl State {
     /// A message that has news is paid for ahead of all others. Each depot is news only once for each report that covers it.
     pub(in crate::state) fn hear_unlisted(&mut self, hub: HubId, depots: Vec<(DepotId, Time)>, cost: u32) {
         let known = self.budget.unlisted.len();
-        for (depot, at) in depots.into_iter().filter(|it| (it.0 as usize) < self.depots.len()) {
-            let at = at.min(self.ticked_at.unwrap_or(at));
-            if self.hubs_of_holder(depot).any(|it| it == hub) && self.cursor(depot).time < at {
-                self.budget.unlisted.entry(depot).or_insert(at);
+        for (depot, at) in depots {
+            if (depot as usize) < self.depots.len() && self.hubs_of_holder(depot).any(|it| it == hub) {
+                self.note_unlisted(depot, at);
             }
         }
         if self.budget.unlisted.len() > known {
             self.budget.accounts.entry(hub).and_modify(|account| account.owed += u64::from(cost).min(OVERDRAFT));
+        }
+    }
+
+    /// To count would risk a fork, or give up a vault that has more. A warm freezer must page someone all the same.
+    pub(in crate::state) fn hear_unplaced(&mut self, depots: Vec<(String, Time)>) {
+        for (name, at) in depots {
+            if let Some(&depot) = self.index.depots.get(&name).filter(|_| self.counts_nothing()) {
+                self.note_unlisted(depot, at);
+            }
+        }
+    }
+
+    fn note_unlisted(&mut self, depot: DepotId, at: Time) {
+        let at = at.min(self.ticked_at.unwrap_or(at));
+        if self.cursor(depot).time < at {
+            self.budget.unlisted.entry(depot).or_insert(at);
         }
     }
 
