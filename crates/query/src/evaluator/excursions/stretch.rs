@@ -192,7 +192,8 @@ impl<'a> Reader<'a> {
     }
 
     fn read_ahead(&self, stretch: &mut Stretch, to: Time, is_far: bool) -> io::Result<Edge> {
-        let (mut streak, mut was_running) = (Streak::default(), stretch.points.iter().rev().find_map(|it| it.passed));
+        let passed = stretch.points.iter().rev().find_map(|it| it.passed);
+        let (mut streak, mut was_running) = (Streak::default(), passed.or(Some(stretch.may_begin_in_a_run())));
         loop {
             let last = *stretch.last();
             if last.reading.time >= to {
@@ -337,6 +338,11 @@ impl Stretch {
         [(self.edges[0], &self.points[0]), (self.edges[1], self.last())].map(|it| it.0 == Edge::Unread && !it.1.passes)
     }
 
+    /// Whether a run may have reached it from readings that are not read. If its own are all new, that run went on to the next after them.
+    fn may_begin_in_a_run(&self) -> bool {
+        self.edges[0] == Edge::Unread
+    }
+
     fn range(&self) -> Range<Time> {
         let [before, after] = self.hides_runs().map(Time::from);
         let to = if self.is_last { Time::MAX } else { self.last().reading.time + 1 + after };
@@ -345,8 +351,7 @@ impl Stretch {
 
     /// Whether readings that were in one run no longer are.
     fn is_split(&self) -> bool {
-        // A gap may hide the rest of a run.
-        let (mut was_running, mut has_failed) = (self.hides_runs()[0], false);
+        let (mut was_running, mut has_failed) = (self.may_begin_in_a_run(), false);
         for point in &self.points {
             match point.passed {
                 Some(true) if !point.passes || was_running && has_failed => return true,
