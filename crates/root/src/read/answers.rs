@@ -332,8 +332,9 @@ impl<'a> View<'a> {
                 };
                 // A depot that has not heard of the query has not heard of a later sensor either, and so owes it nothing.
                 let own = group.changed.binary_search_by_key(&id, |it| it.0).map(|at| group.changed[at].1);
-                let revived_at = own.ok().and_then(|it| snapshot.holds.covered_at_revival(id, it.added));
-                let own = own.ok().filter(|_| revived_at.is_none());
+                let revived_at =
+                    snapshot.holds.covered_by_revivals(id, (query.born, own.ok().map(|it| it.added)), key.window);
+                let own = own.ok().filter(|it| !snapshot.holds.is_revival(id, it.added));
                 let is_in = covered.has_query(query.born, query.rule, query.held_for.is_some())
                     && query.is_filled(covered.filled, key.window);
                 let owed = tumbling.clone().and_then(|window| covered.debt.of_window(query.born, window));
@@ -357,7 +358,7 @@ impl<'a> View<'a> {
                     None => time,
                 };
                 let is_left_out = covered.is_left_out_of(query.born, query.rule) || snapshot.is_left_out(id, query);
-                let time = if is_left_out { -1 } else { time.max(revived_at.unwrap_or(-1)) };
+                let time = if is_left_out { -1 } else { time.max(revived_at) };
                 if time != depot.cursor.time {
                     coverage.insert(entry.name.clone(), (time >= 0).then_some(time));
                 }

@@ -49,9 +49,17 @@ pub(crate) struct Holds {
     /// Each depot's last coverage before it heard of new sensors, oldest first, for as long as any row is held or it
     /// is looking back or in debt.
     before_sensors: Shared<BTreeMap<DepotId, Vec<Covered>>>,
-    /// How far each depot was covered at each revival of its sensors, by the version of that. No cursor shows that a depot has heard of one.
+    /// By the version of each revival of a depot's sensors. No cursor shows that a depot has heard of one.
     #[serde(default)]
-    before_revivals: Shared<BTreeMap<(DepotId, Version), Time>>,
+    before_revivals: Shared<BTreeMap<(DepotId, Version), Revival>>,
+}
+
+/// How far a depot was covered when some of its sensors were revived.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Revival {
+    covered_to: Time,
+    /// Its newest covered reading. A query leaves out a working depot's sensor only if that has none in its windows, but a retired one's regardless.
+    newest_if_retired: Option<Time>,
 }
 
 impl Holds {
@@ -66,9 +74,24 @@ impl Holds {
         self.before_sensors.get(&depot)?.iter().rev().find(|it| it.version < added).map(|it| it.time)
     }
 
-    /// How far a depot was covered when its sensors were revived, if that is what this `version` did. Up to there they add nothing to a row that had left them out.
-    pub fn covered_at_revival(&self, depot: DepotId, version: Version) -> Option<Time> {
-        self.before_revivals.get(&(depot, version)).copied()
+    /// Whether it was a revival that brought some of a depot's sensors into rows in this version.
+    pub fn is_revival(&self, depot: DepotId, version: Version) -> bool {
+        self.before_revivals.contains_key(&(depot, version))
+    }
+
+    /// How far a row covers a depot by the revivals since its query was `born`. Its first sensor in the row was `added` then.
+    pub fn covered_by_revivals(
+        &self,
+        depot: DepotId,
+        (born, added): (Version, Option<Version>),
+        window: Option<Time>,
+    ) -> Time {
+        let has_nothing = |&(&(_, version), it): &(&(_, Version), &Revival)| match it.newest_if_retired {
+            Some(newest) => Some(newest) < window,
+            None => Some(version) == added,
+        };
+        let since = self.before_revivals.range((depot, born + 1)..=(depot, Version::MAX));
+        since.filter(has_nothing).map(|it| it.1.covered_to).fold(-1, Time::max)
     }
 
     /// Changes how far held rows cover some depots, given each one's cell and version. It takes new versions after `last`, and
@@ -395,9 +418,11 @@ impl State {
 
     /// Call when the catalog has just revived some of a depot's sensors. Only each one's first revival brings it into rows.
     pub(super) fn note_revival(&mut self, depot: DepotId) {
-        let (version, covered_to) = (self.catalog.version, self.cursor(depot).time);
-        if self.catalog.depots[depot as usize].first_revivals.values().any(|it| it.0 == version) {
-            self.holds.before_revivals.insert((depot, version), covered_to);
+        let (version, cursor, entry) = (self.catalog.version, self.cursor(depot), &self.catalog.depots[depot as usize]);
+        if entry.first_revivals.values().any(|it| it.0 == version) {
+            let revival =
+                Revival { covered_to: cursor.time, newest_if_retired: entry.retired_at.map(|_| cursor.newest) };
+            self.holds.before_revivals.insert((depot, version), revival);
         }
     }
 
