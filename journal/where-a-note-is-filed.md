@@ -55,10 +55,12 @@ It was laxer than the guide in two ways. It took the depot's word that log had b
 Now a disk must have had that gap and asked for it, and the run, with the two readings before it, must reach into `unread`. The second also holds for log that was out of reach.
 A holder also had 45 s to come within reach, where the contract gives 30. It now has 30.
 
-## Three more, from later sweeps
+## More, from later sweeps
 
 | Seed | Cause | Fix |
 |---|---|---|
 | 9000595: an excursion's extremes are wrong | A stretch began at a gap, and all its readings were new. It stopped at the first that failed, since none showed that a run had been going on. But the run had come out of the gap and gone on past them, so this was a split, and the later part's minimum stayed with the first | A stretch with an unread edge is taken to begin in a run |
 | 9001030: an excursion is explained wrongly | The judge. The spell began in a hole, and the guide says that the excursion then pages | While the disk that reports lacks log, it may be explained less, and never more |
 | 8201096: a row's coverage moved backward | A revived depot was brought back into the fleet. Its rows then no longer counted it as revived, and gave up what they had claimed | What was kept at a retired depot's revival holds whatever comes later. Tracing it showed that the claim was false for a window with covered readings, which a query with a past may have. Those windows claim nothing |
+| 8200783: an excursion is explained for too long | The roots had no time, so a rebuilt depot's cursor was never dated. All that its log then moved on passed for a lead, which is taken off a run's length. So a defrost never ended, and a warm unit did not page | Roots that have no time take no lead off. A log that has truly leapt may then page early |
+| 8200982: a true run is listed twice | As 7400243, with a retirement for the relabel | The same |

@@ -56,9 +56,11 @@ impl State {
         }
     }
 
-    /// How far a depot's log is ahead of both its own clock and the latest that the network's time has been.
+    /// How far a depot's log is ahead of both its own clock and the latest that the network's time has been. Roots that have no time date no
+    /// cursor, so they know of no lead: the log's ordinary progress would pass for one.
     pub(super) fn lead_of_log(&self, depot: DepotId) -> Millis {
         let (cursor, lived_to) = (self.cursor(depot), self.depots[depot as usize].dating.lived_to);
+        let lived_to = lived_to.filter(|_| !self.leader.lacks_time);
         lived_to.map_or(0, |it| cursor.time - it - 1000 * Millis::from(cursor.clock_error.max(0))).max(0)
     }
 
