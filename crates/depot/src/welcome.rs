@@ -72,6 +72,7 @@ impl<L: Log> Depot<L> {
         let numbering = self.numbering_for(now, &config.layout)?;
         self.set_clock(now, conn, welcome.heartbeat);
         self.clock.reach(now, cursor.time);
+        welcome.warrant.iter().for_each(|warrant| self.clock.note_warrant(now, warrant.terms.edition.time));
         self.hurry_clock_for_open_cut(now, conn, welcome.heartbeat);
         self.save_note(config, numbering, welcome.restore_id)?;
         self.offer_any_branches(now.mono);

@@ -66,6 +66,8 @@ pub struct LogClock {
     agreed: Option<ClockOffset>,
     /// The root's time, as last heard.
     root: Option<ClockOffset>,
+    /// The latest that a warrant has been dated. Roots whose clocks are in doubt give no time, but go on dating those.
+    warranted: Option<ClockOffset>,
     /// It was over [`FAR_AHEAD`] of the root's time when that was last heard, in this run or an earlier one.
     is_far_ahead: bool,
     /// The end of the log and the wall time at boot, if that may be far from the root's and nothing rests on the later one yet.
@@ -97,6 +99,7 @@ impl LogClock {
             is_confirmed: false,
             agreed: None,
             root: None,
+            warranted: None,
             is_far_ahead: false,
             unused_jump: (start > last + LONGEST_LEAP).then_some((last, start)),
         }
@@ -144,8 +147,14 @@ impl LogClock {
     }
 
     /// How far log time may be ahead of the truth: of the [date](LogClock::date), or of the wall clock, in case it is the roots that are fast.
+    /// Until their time has been heard, a warrant's date is the only witness against a fast start.
     pub fn lead(self, now: Now) -> i64 {
-        (self.at(now) - self.date(now).min(now.wall.to_time())).max(0)
+        let warranted = self.warranted.filter(|_| self.root.is_none()).map(|it| it.at(now.mono));
+        (self.at(now) - warranted.into_iter().fold(self.date(now).min(now.wall.to_time()), Time::min)).max(0)
+    }
+
+    pub fn note_warrant(&mut self, now: Now, dated: Time) {
+        self.warranted = self.warranted.max((dated >= YEAR_2000).then(|| ClockOffset::new(dated, now.mono)));
     }
 
     /// The likeliest true time. Log time is not that while it comes back from a wrong clock, or has yet to follow the root.
