@@ -105,6 +105,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [The inbox is a branch](the-inbox-is-a-branch.md)
 - [Messages in the simulator](messages-in-the-simulator.md)
 - [Twins](twins.md)
+- [Twins are counted](twins-are-counted.md)
 - [Depots sign what hubs keep](signed-copies.md)
 
 **Roots and their disks**

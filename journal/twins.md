@@ -1,6 +1,6 @@
 # Twins
 
-**Status.** It stands.
+**Status.** It stands, but for its pairing and what it left open, which [counting](twins-are-counted.md) replaces.
 
 **Problem.** Two double counts of messages without times had been called limits, and [a review](runs/review-of-the-redesigns-of-0.6.md#limits) refused both. One waits in a shared broker's queue for one depot of a move.
 The other comes twice from a broker that has no subscription ids. In [runs with a real Mosquitto](runs/messages-through-moves-and-crashes.md), the first made 4 to 13% more count than were sent.
@@ -94,11 +94,11 @@ Since a queue takes the latest twins, that fix matters only for a fresh message 
 
 ## What is left
 
-**[A paced queue](../docs/known-issues/lost-or-doubled/a-message-without-a-time-counts-twice-if-a-shared-broker-paces-a-long-queue-through-a-move.md)** of over a minute looks like a busy site. To doubt until a silence would, at a site that is never silent, pair every new message of a door with those of past months, and hold up all that is passed on.
+**A paced queue** of over a minute looks like a busy site. To doubt until a silence would, at a site that is never silent, pair every new message of a door with those of past months, and hold up all that is passed on.
 A marker that the depot publishes to itself would end the doubt where the broker allows it and keeps its place in the queue. It cannot where that is refused.
 
 **The end of a stall.** An `Unsure` reading is one with any equal one within half a second, and can so take the twin of a fresh one that follows it. That then counts twice. The first should be paired again when the second comes.
 
-**[The start of a queue](../docs/known-issues/lost-or-doubled/discarding-twins-can-discard-a-new-message.md)** is compared from half a second early, since clocks differ, and a crash can add a second. If the other depot has had a queue too, only the time at which it took that bounds its messages.
+**The start of a queue** is compared from half a second early, since clocks differ, and a crash can add a second. If the other depot has had a queue too, only the time at which it took that bounds its messages.
 The fact that would settle it is a count: this is the depot's third equal message since the one that came at such a time. The other depot would find that one by the nearest time, and count on from it. That would also need no memory between parcels, and would hold through a paced queue.
 The count must be on disk before each acknowledgement, which the inbox could provide.

@@ -93,7 +93,7 @@ Another model that wrote none of it compared 970b9514 with 39cf38d1. **Nothing w
 | A flipped bit | Agreed now | Nothing is saved before a comparison |
 | A vault that lacks its last seconds | **In part** | It takes a store that loses what it has confirmed. But a hub could keep more, at a packet for each report, and its file is not synced. Its test shows only the harmless run |
 | A first founding | **Refused** | A second hub has the fact. It was a known issue, and [most hubs are now asked](../hubs-vouch-at-every-start.md) |
-| A shared broker that is slow | **Refused** | Pings could show a stall, the depot knows when it has given up on a queue's end, and a twin would be safe. A stall has been [fixed](../twins.md#a-ping-is-the-marker), and a paced queue is [a known issue](../../docs/known-issues/lost-or-doubled/a-message-without-a-time-counts-twice-if-a-shared-broker-paces-a-long-queue-through-a-move.md) |
+| A shared broker that is slow | **Refused** | Pings could show a stall, the depot knows when it has given up on a queue's end, and a twin would be safe. A stall has been [fixed](../twins.md#a-ping-is-the-marker), and a paced queue was a known issue, [since fixed](../twins-are-counted.md) |
 
 ### Bugs that the reading found
 
@@ -103,7 +103,7 @@ Another model that wrote none of it compared 970b9514 with 39cf38d1. **Nothing w
 | Disks and a vault that are put back together agree, so no hub is asked | It had no test, and is [since mended](../hubs-vouch-at-every-start.md) |
 | An owed recheck is lost with its disk. The guide and the judge had excused that | [Fixed](../owed-rechecks.md) |
 | Only the newest owed gap was sought. One passed reading that was dated ahead held up the others | Both changed, with no new test |
-| Discarding twins, as the guide advises, lost new messages. Only the journal and a remark had that | [Open](../../docs/known-issues/lost-or-doubled/discarding-twins-can-discard-a-new-message.md), with no test |
+| Discarding twins, as the guide advises, lost new messages. Only the journal and a remark had that | Open, with no test. It has [since been fixed](../twins-are-counted.md) |
 | A depot's word on its unsigned copies has no cap | [Open](../../docs/known-issues/theft/a-key-that-is-stolen-during-an-upgrade-waives-its-depots-signatures.md), with no test |
 
 We found no bug in the notes' way into the log, or to the roots.

@@ -7,8 +7,8 @@ use tiertrack_protocol::notes::BUNDLE_BYTES;
 use tiertrack_protocol::relay::{Body, CoveredLog, Outcome, Parcel, Point, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{READING_AHEAD, RELAY_TIMEOUT, WIRED_LOSS};
-use tiertrack_protocol::twins::{Unpaired, Untimed, are_twins};
-use tiertrack_query::{DepotId, MessageId, Millis, Reading, SensorNo, Stamp, StampFinder, TWINS_WITHIN};
+use tiertrack_protocol::twins::{Among, Arrival, Fate, Untimed, are_twins, pair};
+use tiertrack_query::{DepotId, MessageId, Millis, Reading, SensorNo, Stamp, StampFinder, TWINS_WITHIN, Time};
 use tiertrack_records::fetch::Filter;
 
 use super::{Hub, LookedUp, WalkId};
@@ -54,7 +54,8 @@ struct Lookup {
     depot: DepotId,
     question: Relayed,
     readings: Vec<(usize, Point)>,
-    /// By sensor, the last place of its name in the parcel.
+    /// A name is in the parcel once for each number under which the sender has such readings. For each place, and by sensor, its last.
+    places: Vec<usize>,
     names: BTreeMap<SensorNo, usize>,
 }
 
@@ -68,40 +69,54 @@ impl Lookup {
             let own = batch.counted().filter_map(|it| Some(((*self.names.get(&it.sensor)?, it.time), it)));
             counted.extend(own.map(|(key, it)| (key, (it.value, finder.of(it)))));
         }
-        let (mut spent, mut unpaired) = (BTreeSet::new(), BTreeMap::<usize, Unpaired>::new());
-        for (&(name, time), &(_, stamp)) in &counted {
-            if let Some(own) = stamp.as_ref().and_then(|it| Untimed::of(it, self.question.peer)) {
-                unpaired.entry(name).or_default().add(time, own);
+        let (mut paired, mut earlier, mut spent) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for own in self.readings.chunk_by(|a, b| a.0 == b.0) {
+            let readings =
+                Vec::from_iter((paired.len()..).zip(own).map(|(index, it)| (it.1.time, parcel.untimed(index))));
+            let (no, name) = (own[0].0, self.places[own[0].0]);
+            let stamps =
+                counted.range((name, Time::MIN)..=(name, Time::MAX)).filter_map(|(key, it)| Some((key.1, it.1?)));
+            let arrival =
+                |(time, stamp)| Some(Arrival::new(time, Untimed::of(&stamp, self.question.peer)?, Fate::Counted));
+            let mut arrivals = Vec::from_iter(stamps.filter_map(arrival));
+            arrivals.sort_by_key(Arrival::came_at);
+            // It reads no marks, so it answers only where those make no difference.
+            let pairs = pair(&readings, parcel.earlier_of(no), &arrivals, Among::Counted);
+            let lately = Vec::from_iter(arrivals.iter().map(|&it| Arrival { joined_at: Time::MAX, ..it }));
+            let others = pair(&readings, parcel.earlier_of(no), &lately, Among::Counted);
+            for (((time, untimed), twin), other) in readings.into_iter().zip(pairs.twins).zip(others.twins) {
+                spent.extend(twin.map(|it| (name, arrivals[it].time)));
+                paired.push(match twin.zip(untimed) {
+                    _ if pairs.wants_more => Some(Outcome::TellMore),
+                    Some((twin, untimed)) if arrivals[twin].is_same_as(time, untimed) => Some(Outcome::Taken),
+                    Some(_) => Some(Outcome::Alike),
+                    None => other.map(|_| Outcome::Unknown),
+                });
             }
+            earlier.extend(pairs.earlier);
         }
-        let has_twin = |(index, &(name, Point { time, value })): (usize, &(usize, Point))| {
+        let outcome = |(index, &(name, Point { time, value })): (usize, &(usize, Point))| {
             let (stamp, untimed) = (parcel.stamp_of(index, Reading { sensor: 0, time, value }), parcel.untimed(index));
+            let name = self.places[name];
             let near = counted.range((name, time - reach(stamp))..=(name, time + reach(stamp)));
             // Two pulses are two readings, so each here is the twin of only one without an id.
-            near.filter_map(|(&key, &(own, it))| Some((key, own, it?))).any(|(key, own, it)| match stamp {
+            let is_twin = |(key, own, it): (_, i64, Stamp)| match stamp {
                 Some(stamp) => stamp.is_of_same(&it) && (own == value || it.id.outlasts_mappings()),
                 None => {
                     it.stated.is_none()
                         && are_twins((own, Untimed::of(&it, self.question.peer)), (value, untimed))
                         && spent.insert(key)
                 }
-            })
-        };
-        // These are surer than any that is only alike, and so choose first.
-        let have_twins = Vec::from_iter(self.readings.iter().enumerate().map(has_twin));
-        let outcome = |(index, &(name, Point { time, value })): (usize, &(usize, Point))| {
-            let (unpaired, untimed) = (unpaired.entry(name).or_default(), parcel.untimed(index));
-            let mut alike = std::iter::from_fn(|| unpaired.pair(time, untimed?));
-            match counted.get(&(name, time)) {
-                _ if have_twins[index] => Outcome::Taken,
-                _ if alike.any(|own| spent.insert((name, own))) => Outcome::Alike,
+            };
+            paired[index].unwrap_or_else(|| match counted.get(&(name, time)) {
+                _ if near.filter_map(|(&key, &(own, it))| Some((key, own, it?))).any(is_twin) => Outcome::Taken,
                 None if !found.is_whole || untimed.is_some_and(|it| it.age.earliest(time) < time - QUEUE_SOUGHT) => {
                     Outcome::Unknown
                 }
                 counted => Outcome::of(value, counted.map(|it| it.0)),
-            }
+            })
         };
-        self.question.reply(&Vec::from_iter(self.readings.iter().enumerate().map(outcome)))
+        self.question.reply_to_check(&Vec::from_iter(self.readings.iter().enumerate().map(outcome)), &earlier)
     }
 }
 
@@ -147,15 +162,17 @@ impl Hub {
 
     fn start_lookup(&mut self, depot: DepotId, question: &Relayed, log: &CoveredLog) -> Option<Lookup> {
         let Body::Check(_, parcel) = &question.body else { return None };
-        let mut readings = parcel.unpack().filter(|_| self.relay.lookups.len() < MOST_LOOKUPS)?;
-        // A name is there once for each number under which the sender has such readings.
+        let readings = parcel.unpack().filter(|_| self.relay.lookups.len() < MOST_LOOKUPS)?;
         let places = BTreeMap::from_iter(parcel.names.iter().zip(0..));
-        readings.iter_mut().for_each(|it| it.0 = places[&parcel.names[it.0]]);
-        let spans = readings.iter().enumerate().map(|(index, &(_, Point { time, value }))| {
+        let places = parcel.names.iter().map(|it| places[it]).collect();
+        let spans = readings.iter().enumerate().map(|(index, &(name, Point { time, value }))| {
             let reach = reach(parcel.stamp_of(index, Reading { sensor: 0, time, value }));
             // The other depot may be the one that it waited for. That counts none past the move, which is no further ahead than this.
-            let of_broker = |it: Untimed| (it.age.earliest(time).max(time - QUEUE_SOUGHT), time + READING_AHEAD);
-            parcel.untimed(index).map_or((time - reach, time + reach), of_broker)
+            let of_broker = |(first, _): (Time, Time)| (first.max(time - QUEUE_SOUGHT), time + READING_AHEAD);
+            parcel
+                .earlier_of(name)
+                .span_with(&[(time, parcel.untimed(index))])
+                .map_or((time - reach, time + reach), of_broker)
         });
         let (first, last) = spans.reduce(|all, it| (all.0.min(it.0), all.1.max(it.1)))?;
         let numbers =
@@ -163,7 +180,7 @@ impl Hub {
         let names = BTreeMap::from_iter(numbers);
         let filter = Filter { after: -1, to: log.cursor.time, own_times: Some((first, last)) };
         let walk = self.look_up(&log.name, log.cursor.mark(), filter, names.keys().copied().collect());
-        Some(Lookup { walk, depot, question: question.clone(), readings, names })
+        Some(Lookup { walk, depot, question: question.clone(), readings, places, names })
     }
 
     fn finish_lookups(&mut self) {

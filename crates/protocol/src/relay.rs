@@ -4,7 +4,7 @@
 //! repeats anything. The depot that asks has the readings on its disk, and asks again until each is dealt with.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Age, DepotId, MAX_VALUE, MessageId, Reading, SensorNo, Stamp, Time, Version};
+use tiertrack_query::{Age, DepotId, MAX_VALUE, MessageId, Millis, Reading, SensorNo, Stamp, Time, Version};
 pub use tiertrack_series::Point;
 use tiertrack_series::{Decoder, Encoder};
 
@@ -12,13 +12,13 @@ use crate::claims::{self, Claims};
 use crate::lists::{ListDifference, ListDigests};
 use crate::notes::{self, DepotNote};
 use crate::signing::{Author, Hash, Notary, Purpose, Signature, hash_of, is_of_usual_size};
-use crate::twins::Untimed;
+use crate::twins::{Earlier, Untimed};
 use crate::validate::LONGEST_NAME;
 use crate::{Cursor, END_OF_TIME};
 
 /// In a parcel, as a rule.
 const STAMP_BYTES: usize = 20;
-const AGE_BYTES: usize = 10;
+const AGE_BYTES: usize = 12;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Relayed {
@@ -35,7 +35,8 @@ pub enum Body {
     Check(Version, Parcel),
     /// These belong to the depot that has their sensors now.
     Pass(Parcel),
-    /// Runs of outcomes, in the parcel's order. There are none if it could not be delivered.
+    /// Runs of outcomes, in the parcel's order. There are none if it could not be delivered. Those of a check are followed by one
+    /// for each [earlier](Parcel::earlier) run, which says how many of that have counted.
     Reply(Vec<(Outcome, u16)>),
     /// For the root itself, so `peer` means nothing. The reply has an outcome for each. A signature costs as much as dozens of them.
     Notes(Vec<DepotNote>),
@@ -159,6 +160,8 @@ pub enum Outcome {
     Unknown,
     /// An equal message without a time has counted there. It is the same one if the two depots share a broker.
     Alike,
+    /// Ask again, with all that came [earlier](Parcel::earlier).
+    TellMore,
 }
 
 impl Outcome {
@@ -176,13 +179,18 @@ pub struct Parcel {
     /// In order. Only the ids of requests and of frames mean the same at another depot.
     #[serde(default)]
     stamps: Vec<ParcelStamp>,
-    /// Each holds from the reading with this index on, and has [`Untimed::is_yours`].
+    /// Each holds from the reading with this index on, and has the rest of an [`Untimed`].
     #[serde(default)]
-    ages: Vec<(u16, Option<(Age, bool)>)>,
+    ages: Vec<(u16, Option<Waiting>)>,
     /// One for each reading, if any has an age.
     #[serde(default)]
     hashes: Vec<[u8; 2]>,
+    /// For each name, if any has an age.
+    #[serde(default)]
+    pub earlier: Vec<Earlier>,
 }
+
+type Waiting = (Age, Option<Millis>, bool);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct ParcelStamp {
@@ -209,6 +217,15 @@ impl Relayed {
     pub fn reply(&self, outcomes: &[Outcome]) -> Relayed {
         let runs = outcomes.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u16));
         Relayed { peer: self.peer, id: self.id, body: Body::Reply(runs.collect()) }
+    }
+
+    /// The same for a check, where so many of each of its earlier runs have counted.
+    pub fn reply_to_check(&self, outcomes: &[Outcome], earlier: &[u16]) -> Relayed {
+        let mut reply = self.reply(outcomes);
+        if let Body::Reply(runs) = &mut reply.body {
+            runs.extend(earlier.iter().map(|&count| (Outcome::Alike, count)));
+        }
+        reply
     }
 
     pub fn is_reply(&self) -> bool {
@@ -267,7 +284,7 @@ impl Parcel {
     /// Gives its readings their stamps, in order, for the depot that it goes to.
     pub fn with_stamps(mut self, peer: DepotId, all: impl Iterator<Item = Option<Stamp>> + Clone) -> Parcel {
         let untimed = all.clone().map(|stamp| Untimed::of(&stamp?, peer));
-        self.ages = (0..=u16::MAX).zip(untimed.clone().map(|it| it.map(|it| (it.age, it.is_yours)))).collect();
+        self.ages = (0..=u16::MAX).zip(untimed.clone().map(|it| it.map(|it| (it.age, it.lag, it.is_yours)))).collect();
         self.ages.dedup_by_key(|it| it.1);
         self.ages.retain(|&it| it != (0, None));
         if !self.ages.is_empty() {
@@ -294,8 +311,14 @@ impl Parcel {
 
     /// That of the reading which has this place, if a broker brought it without a time.
     pub fn untimed(&self, index: usize) -> Option<Untimed> {
-        let (age, is_yours) = self.ages[..self.ages.partition_point(|it| usize::from(it.0) <= index)].last()?.1?;
-        Some(Untimed { hash: u16::from_le_bytes(*self.hashes.get(index)?), age, is_yours })
+        let (age, lag, is_yours) = self.ages[..self.ages.partition_point(|it| usize::from(it.0) <= index)].last()?.1?;
+        Some(Untimed { hash: u16::from_le_bytes(*self.hashes.get(index)?), age, lag, is_yours })
+    }
+
+    /// What it tells of the messages before its readings of the sensor that has this place in `names`.
+    pub fn earlier_of(&self, name: usize) -> &Earlier {
+        static NOTHING: Earlier = Earlier::NOTHING;
+        self.earlier.get(name).unwrap_or(&NOTHING)
     }
 
     /// Each reading, after the place of its sensor in `names`. `None` if it is malformed.
@@ -319,6 +342,7 @@ impl Parcel {
             + STAMP_BYTES * self.stamps.len()
             + AGE_BYTES * self.ages.len()
             + size_of_val(&self.hashes[..])
+            + self.earlier.iter().map(Earlier::size).sum::<usize>()
     }
 }
 

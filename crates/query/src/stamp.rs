@@ -33,7 +33,8 @@ pub enum MessageId {
     /// `is_marked` as a repeat, its first sending may have come at any time between.
     Delivery { id: u16, hash: u16, is_marked: bool, settled_to: Time, at: Time, age: Age },
     /// A delivery to another depot, which has passed its reading on. It tells no repeat, but a third depot may have taken the message too.
-    Passed { from: DepotId, hash: u16, age: Age },
+    /// If this depot's broker sent it as well, `came_at` is the time of its [mark](Stamp::as_mark).
+    Passed { from: DepotId, hash: u16, age: Age, came_at: Option<Time> },
 }
 
 /// When a broker's message was published.
@@ -106,7 +107,7 @@ pub struct Stamp {
     pub sensors: SensorRun,
     /// How many readings of the sensor come before the first in the message. It is zero if the id has no use for it.
     pub place: u32,
-    /// With none, it only says that the key has been used.
+    /// With none, it only says that the key has been used, or is [a mark](Stamp::as_mark).
     pub count: u32,
     pub time: Time,
     /// The time that the message gave the first, if any.
@@ -117,6 +118,15 @@ impl Stamp {
     /// The same stamp, of one reading.
     pub fn of(self, Reading { sensor, time, .. }: Reading) -> Stamp {
         Stamp { sensors: (sensor, sensor), time, ..self }
+    }
+
+    /// A stamp of no readings, which says only that a broker has sent this message without a time. It is for one of one reading.
+    pub fn as_mark(self) -> Option<Stamp> {
+        Some(Stamp { count: 0, ..self }).filter(Stamp::is_mark)
+    }
+
+    pub fn is_mark(&self) -> bool {
+        self.count == 0 && matches!(self.id, MessageId::Delivery { .. })
     }
 
     /// One for each of its readings.

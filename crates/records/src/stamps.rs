@@ -22,6 +22,7 @@ pub(crate) struct StampCoder {
     wait_step: Field,
     waited_from: Time,
     sender: Field,
+    has_come: Odds,
     /// These two by whether the id is the last one's.
     sensor: [Field; 2],
     time: [Field; 2],
@@ -68,9 +69,10 @@ impl StampCoder {
             }
             MessageId::Passed { from, hash, .. } => (6, from.into(), hash.into(), (0, 0)),
         };
-        let age = match given {
-            MessageId::Delivery { age, .. } | MessageId::Passed { age, .. } => age,
-            _ => Age::Fresh,
+        let (age, came_at) = match given {
+            MessageId::Delivery { age, .. } => (age, None),
+            MessageId::Passed { age, came_at, .. } => (age, came_at),
+            _ => (Age::Fresh, None),
         };
         match self.kind.code(coder, kind) {
             1 => MessageId::Key { key: plain(coder, number, 8), body: plain(coder, hash.into(), 4) as u32 },
@@ -93,6 +95,10 @@ impl StampCoder {
                 from: self.sender.code(coder, number as i64) as u32,
                 hash: plain(coder, hash.into(), 2) as u16,
                 age: self.code_age(coder, age),
+                came_at: self
+                    .has_come
+                    .code(coder, came_at.is_some())
+                    .then(|| against(&mut self.span[0], coder, logged_at, came_at.unwrap_or(0))),
             },
             _ => MessageId::None,
         }
@@ -174,7 +180,15 @@ mod tests {
                 false,
             ),
             bytes_for_each(|no, at, hash| MessageId::drawn(u32::from(no) | (hash as u32) << 16, at), false),
-            bytes_for_each(|_, _, hash| MessageId::Passed { from: 900, hash: hash as u16, age: Age::Since(7) }, false),
+            bytes_for_each(
+                |no, at, hash| MessageId::Passed {
+                    from: 900,
+                    hash: hash as u16,
+                    age: Age::Since(7),
+                    came_at: (no > 1000).then_some(at - 9000),
+                },
+                false,
+            ),
         ];
         println!("{costs:.1?}");
         assert!(costs.iter().all(|&bytes| bytes < 16.0), "{costs:?}");

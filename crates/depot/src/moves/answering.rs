@@ -2,15 +2,17 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
+use std::ops::Range;
 
 use tiertrack_protocol::message::DepotToHub;
 use tiertrack_protocol::relay::{Body, Outcome, Parcel, Point, Relayed};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{CHECK_TIMEOUT, RELAY_TIMEOUT};
+use tiertrack_protocol::twins::Among;
 use tiertrack_protocol::{Conn, Now};
 use tiertrack_query::{DepotId, Doubt, Found, Gap, Log, Mark, Millis, Reading, Stamp, Time};
 
-use super::twins::{Among, Twin};
+use super::twins::{Findings, Twin};
 use crate::{Depot, Incoming, IntakeError, Origin};
 
 /// Further questions of each kind go unanswered, and are asked again.
@@ -39,8 +41,22 @@ struct Check {
     readings: Vec<(usize, Point)>,
     /// Of the first so many.
     outcomes: Vec<Outcome>,
+    /// By name, how many of each earlier run have counted.
+    earlier: BTreeMap<usize, Vec<u16>>,
     /// The end of the gap that may have the next.
     awaits: Option<Mark>,
+}
+
+impl Check {
+    fn reply(&self) -> Relayed {
+        let Body::Check(_, parcel) = &self.question.body else { return self.question.reply(&[]) };
+        let counts = parcel.earlier.iter().enumerate().flat_map(|(name, it)| {
+            (0..it.runs.len()).map(move |no| self.earlier.get(&name).and_then(|it| it.get(no)).copied().unwrap_or(0))
+        });
+        let mut outcomes = self.outcomes.clone();
+        outcomes.resize(self.readings.len(), Outcome::Unknown);
+        self.question.reply_to_check(&outcomes, &Vec::from_iter(counts))
+    }
 }
 
 struct Unconfirmed {
@@ -76,9 +92,16 @@ impl<L: Log> Depot<L> {
             Body::Revive(_) | Body::LeftUnsigned(_) => Ok(()),
             Body::Check(_, parcel) => {
                 let (question, came_at, boot) = (message.clone(), now.mono, self.boot);
-                let (outcomes, awaits) = (Vec::new(), None);
-                let check =
-                    parcel.unpack().map(|readings| Check { question, came_at, boot, readings, outcomes, awaits });
+                let (outcomes, earlier, awaits) = Default::default();
+                let check = parcel.unpack().map(|readings| Check {
+                    question,
+                    came_at,
+                    boot,
+                    readings,
+                    outcomes,
+                    earlier,
+                    awaits,
+                });
                 let checks = &mut self.answering.checks;
                 checks.extend(check.filter(|_| checks.len() < MOST_WAITING));
                 Ok(())
@@ -113,12 +136,18 @@ impl<L: Log> Depot<L> {
             first += run.len();
             let Some(sensor) = numbers[name] else { continue };
             indexes.retain(|&index| parcel.untimed(index).is_none() || !self.may_yet_be_sent(points[index].1.time));
-            let twins = self.twins_in((message.peer, parcel), &points, indexes.iter().copied(), Among::PendingToo)?;
+            let (twins, findings) =
+                self.twins_in((message.peer, parcel), &points, indexes.iter().copied(), Among::All)?;
+            if findings.wants_more {
+                indexes.drain(..).for_each(|index| outcomes[index] = Outcome::TellMore);
+            }
             for index in indexes {
                 let (Point { time, value }, twin) = (points[index].1, twins.get(&index));
                 let reading = Reading { sensor: self.number_at(sensor, time), time, value };
                 outcomes[index] = Outcome::Taken;
-                let id = parcel.untimed(index).filter(|_| twin.is_none()).map(|it| it.passed_by(message.peer));
+                let (twin, mark) =
+                    if let Some(&Twin::Uncounted(mark)) = twin { (None, Some(mark)) } else { (twin, None) };
+                let id = parcel.untimed(index).filter(|_| twin.is_none()).map(|it| it.passed_by(message.peer, mark));
                 let passed = id.map(|id| Stamp { id, count: 1, ..Stamp::default() }.of(reading));
                 stamps.extend(parcel.stamp_of(index, reading).or(passed).map(|stamp| ((reading.sensor, time), stamp)));
                 let doubt = match twin {
@@ -149,12 +178,16 @@ impl<L: Log> Depot<L> {
         readings: &[(usize, Point)],
         indexes: impl Iterator<Item = usize>,
         among: Among,
-    ) -> io::Result<HashMap<usize, Twin>> {
+    ) -> Result<(HashMap<usize, Twin>, Findings), IntakeError> {
         let indexes = Vec::from_iter(indexes.filter(|&it| !parcel.has_stamp(it)));
-        let Some(&first) = indexes.first() else { return Ok(HashMap::new()) };
+        let Some(&first) = indexes.first() else { return Ok(Default::default()) };
         let points = Vec::from_iter(indexes.iter().map(|&it| (readings[it].1, parcel.untimed(it))));
-        let twins = self.find_twins((peer, &parcel.names[readings[first].0]), &points, among)?;
-        Ok(indexes.into_iter().zip(twins).filter_map(|(index, twin)| Some((index, twin?))).collect())
+        let name = readings[first].0;
+        let findings = self.find_twins((peer, &parcel.names[name]), (&points, parcel.earlier_of(name)), among)?;
+        Ok((
+            indexes.into_iter().zip(&findings.twins).filter_map(|(index, twin)| Some((index, (*twin)?))).collect(),
+            findings,
+        ))
     }
 
     /// Returns when to call again. After a rebase, what it had found or taken may no longer be in the log.
@@ -175,7 +208,7 @@ impl<L: Log> Depot<L> {
             if searched.is_ok() && check.outcomes.len() < check.readings.len() && has_time {
                 self.answering.checks.push_back(check);
             } else {
-                replies.push(check.question.reply(&check.outcomes));
+                replies.push(check.reply());
             }
         }
         replies.into_iter().for_each(|reply| self.send_relayed(mono, reply));
@@ -191,13 +224,12 @@ impl<L: Log> Depot<L> {
     }
 
     fn search_on(&mut self, now: Now, check: &mut Check, may_wait: bool) -> io::Result<()> {
-        let Check { question, readings, outcomes, awaits, .. } = check;
+        let Check { question, readings, outcomes, earlier, awaits, .. } = check;
         let (Body::Check(_, parcel), Some(&(name, first))) = (&question.body, readings.get(outcomes.len())) else {
             return Ok(());
         };
-        let is_near = |it: &&(usize, Point)| it.0 == name && (it.1.time - first.time).abs() <= SEARCHED_AT_ONCE;
         let (sensor, numbers) = (&parcel.names[name], self.numbering.all_of_name(&parcel.names[name]).to_vec());
-        let near = outcomes.len()..outcomes.len() + readings[outcomes.len()..].iter().take_while(is_near).count();
+        let near = searched_together(parcel, readings, outcomes.len());
         // A message that waited may have been dated here at any time since.
         let earliest = near.clone().filter_map(|it| Some(parcel.untimed(it)?.age.earliest(readings[it].1.time))).min();
         let has_any = |gap: &Gap| earliest.is_some_and(|it| it <= gap.newest) && gap.after < first.time;
@@ -206,7 +238,16 @@ impl<L: Log> Depot<L> {
             *awaits = Some(gap.end);
             return Ok(());
         }
-        let twins = self.twins_in((question.peer, parcel), readings, near.clone(), Among::Counted)?;
+        let (twins, findings) = match self.twins_in((question.peer, parcel), readings, near.clone(), Among::Counted) {
+            Err(IntakeError::Log(error)) => return Err(error),
+            Err(_) => return Ok(()),
+            Ok(found) => found,
+        };
+        if findings.wants_more {
+            outcomes.resize(near.end, Outcome::TellMore);
+            return Ok(());
+        }
+        earlier.entry(name).or_insert(findings.earlier);
         for &(_, point @ Point { time, value }) in &readings[near] {
             let stamp =
                 numbers.last().and_then(|&sensor| parcel.stamp_of(outcomes.len(), Reading { sensor, time, value }));
@@ -245,5 +286,16 @@ impl<L: Log> Depot<L> {
         if let Some(session) = &self.session {
             self.parents.send(mono, session.conn, DepotToHub::Relayed(message.signed_by(&*self.notary)), &mut self.out);
         }
+    }
+}
+
+/// The readings from the `first` that are searched for in one go. Those without times are counted, and so must not be parted.
+fn searched_together(parcel: &Parcel, readings: &[(usize, Point)], first: usize) -> Range<usize> {
+    let own = first..first + readings[first..].iter().take_while(|it| it.0 == readings[first].0).count();
+    let is_near = |&index: &usize| (readings[index].1.time - readings[first].1.time).abs() <= SEARCHED_AT_ONCE;
+    if own.clone().any(|it| parcel.untimed(it).is_some()) {
+        own
+    } else {
+        first..first + own.take_while(is_near).count()
     }
 }

@@ -14,8 +14,10 @@ use tiertrack_protocol::rejections::Reason;
 use tiertrack_protocol::relay::{Body, Outcome, Parcel, Point, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{RELAY_RETRY, RELAY_TIMEOUT};
-use tiertrack_query::{DepotId, Doubt, Log, SensorNo, Stamp, Time, Version};
+use tiertrack_protocol::twins::{Earlier, Untimed};
+use tiertrack_query::{DepotId, Doubt, Log, SensorNo, Time, Version};
 
+use super::arrivals::{Depth, Past};
 use crate::pending::{AT_ONCE, Kept, Position};
 use crate::{Depot, IntakeError, Origin};
 
@@ -53,6 +55,7 @@ struct Errand {
     /// Whether the last parcel got to the end of the route.
     is_open: bool,
     next: Position,
+    depth: Depth,
 }
 
 struct InFlight {
@@ -67,6 +70,8 @@ struct InFlight {
     has_settled_any: bool,
     /// Those that an earlier stop could not answer for. They go on only since an operator has accepted them.
     unknown: BTreeSet<Kept>,
+    /// By name, what it tells of earlier messages, in the parcel's order.
+    earlier: Vec<(String, Earlier)>,
 }
 
 impl Errands {
@@ -110,7 +115,16 @@ impl<L: Log> Depot<L> {
                 true => self.pending.take_turn_backwards(&ranges, &mut errand.next, most.min(AT_ONCE)),
                 false => self.pending.take_turn(&ranges, &mut errand.next, most),
             };
-            let fleet = self.numbering.layout.fleet;
+            let (fleet, depth) = (self.numbering.layout.fleet, errand.depth);
+            let pasts = match self.pasts_of(&route, &kept, depth) {
+                Ok(pasts) => pasts,
+                Err(error) => {
+                    if let IntakeError::Log(error) = &error {
+                        self.note_failure(error, "cannot read what a moved sensor has sent");
+                    }
+                    continue;
+                }
+            };
             self.dispatch(
                 now.mono,
                 route,
@@ -122,7 +136,9 @@ impl<L: Log> Depot<L> {
                     is_backwards,
                     has_settled_any: false,
                     unknown: BTreeSet::new(),
+                    earlier: Vec::new(),
                 },
+                &pasts,
             );
         }
     }
@@ -139,7 +155,7 @@ impl<L: Log> Depot<L> {
                 routes.entry(Route::Pass(left.now_at.0)).or_default().push((no, times));
             } else if wait == Wait::MovedHere {
                 // A depot has counted nothing that is dated after the sensor last left it, though a repeat may be.
-                let reach = self.pending.reach(no, Stamp::reach_across_moves);
+                let reach = self.pending.reach_across_moves(no);
                 let mut earlier = Vec::from_iter(
                     stay.earlier.iter().map(|(&depot, &moved_at)| (moved_at.saturating_add(reach), depot)),
                 );
@@ -158,15 +174,47 @@ impl<L: Log> Depot<L> {
         routes
     }
 
-    fn dispatch(&mut self, mono: Mono, route: Route, mut flight: InFlight) {
+    /// By name, for those whose readings came from its broker without times.
+    fn pasts_of(&mut self, route: &Route, kept: &[Kept], depth: Depth) -> Result<BTreeMap<String, Past>, IntakeError> {
+        let (mut by_name, mut pasts) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        kept.iter().for_each(|it| by_name.entry(self.name_of(it.sensor).to_owned()).or_default().push(*it));
+        for (name, own) in by_name {
+            let Some(past) = self.past_of(route.stop(0).unwrap_or(0), &own, depth)? else { continue };
+            // A message that may have counted at a depot which is not asked must take no twin at one that is.
+            let earlier = self.latest_stay(&name).into_iter().flat_map(|it| &it.earlier);
+            let unasked = earlier.filter(|it| matches!(route, Route::Check(depots, _) if !depots.contains(it.0)));
+            pasts.insert(name, past.without_queue_at(unasked.map(|it| *it.1).max().unwrap_or(Time::MIN)));
+        }
+        Ok(pasts)
+    }
+
+    /// Notes in `flight` what it tells of earlier messages. That comes from `pasts`, or else from its last stop.
+    fn pack(&self, peer: DepotId, flight: &mut InFlight, pasts: &BTreeMap<String, Past>) -> Parcel {
+        let readings = flight.kept.iter().map(|it| (self.name_of(it.sensor), Point { time: it.time, value: it.value }));
+        let stamps = flight.kept.iter().map(|it| self.pending.stamp_of(it));
+        let mut parcel = Parcel::pack(&Vec::from_iter(readings)).with_stamps(peer, stamps);
+        if pasts.is_empty() && flight.earlier.is_empty() {
+            return parcel;
+        }
+        let mut told = BTreeMap::from_iter(std::mem::take(&mut flight.earlier));
+        for own in flight.kept.chunk_by(|a, b| self.name_of(a.sensor) == self.name_of(b.sensor)) {
+            let untimed = |it: &Kept| (it.time, self.pending.stamp_of(it).and_then(|it| Untimed::of(&it, peer)));
+            let name = self.name_of(own[0].sensor);
+            let earlier = pasts.get(name).map(|it| it.before(&Vec::from_iter(own.iter().map(untimed))));
+            flight.earlier.push((name.to_owned(), earlier.or_else(|| told.remove(name)).unwrap_or(Earlier::NOTHING)));
+        }
+        parcel.earlier = flight.earlier.iter().map(|it| it.1.clone()).collect();
+        parcel
+    }
+
+    fn dispatch(&mut self, mono: Mono, route: Route, mut flight: InFlight, pasts: &BTreeMap<String, Past>) {
         let Some(peer) = route.stop(flight.stop) else { return };
         let most = if flight.kept.len() > FIRST_PARCEL { Parcel::MOST_BYTES } else { Parcel::SMALL_BYTES };
         let parcel = loop {
-            let readings =
-                flight.kept.iter().map(|it| (self.name_of(it.sensor), Point { time: it.time, value: it.value }));
-            let stamps = flight.kept.iter().map(|it| self.pending.stamp_of(it));
-            let parcel = Parcel::pack(&Vec::from_iter(readings)).with_stamps(peer, stamps);
-            if parcel.size() <= most || flight.kept.len() == 1 {
+            let parcel = self.pack(peer, &mut flight, pasts);
+            // Messages that are counted at one stop are counted together at the next.
+            let is_whole = flight.stop > 0 && !flight.earlier.is_empty() && parcel.size() <= Parcel::MOST_BYTES;
+            if parcel.size() <= most || flight.kept.len() == 1 || is_whole {
                 break parcel;
             }
             let (had, keeps) = (flight.kept.len(), (flight.kept.len() * most / parcel.size() * 7 / 8).max(1));
@@ -191,16 +239,25 @@ impl<L: Log> Depot<L> {
             let flight = errand.in_flight.take_if(|it| it.id == id && route.stop(it.stop) == Some(peer))?;
             Some((route.clone(), flight))
         });
-        let Some((route, flight)) = awaited else { return Ok(()) };
+        let Some((route, mut flight)) = awaited else { return Ok(()) };
         let runs = if flight.fleet == self.numbering.layout.fleet { runs } else { &[] };
+        let told = flight.earlier.iter().map(|it| it.1.runs.len()).sum();
+        if let (Route::Check(..), Some(first)) = (&route, runs.len().checked_sub(told)) {
+            let mut counts = runs[first..].iter().map(|it| it.1);
+            flight.earlier.iter_mut().for_each(|it| it.1.note_counted(&mut counts));
+        }
         let outcomes = runs.iter().flat_map(|&(outcome, count)| repeat_n(outcome, count.into()));
         let with = |wanted: Outcome| {
             Vec::from_iter(flight.kept.iter().zip(outcomes.clone()).filter(|it| it.1 == wanted).map(|it| *it.0))
         };
         let conflict =
             (Reason::Conflict, "another value has counted for this time, at a depot that this sensor has come from");
-        let mut settled =
-            self.resolve(now, &with(Outcome::Taken))? + self.reject_pending(now, conflict, &with(Outcome::Conflict))?;
+        self.mark_pending(now, &[with(Outcome::Taken), with(Outcome::Alike)].concat())?;
+        let is_deepened = !with(Outcome::TellMore).is_empty()
+            && std::mem::replace(&mut self.errands.0.entry(route.clone()).or_default().depth, Depth::All) != Depth::All;
+        let mut settled = usize::from(is_deepened)
+            + self.resolve(now, &with(Outcome::Taken))?
+            + self.reject_pending(now, conflict, &with(Outcome::Conflict))?;
         let (mut absent, mut unknown) = (with(Outcome::Absent), flight.unknown.clone());
         if matches!(route, Route::Check(..)) {
             settled += self.keep_as_twins(now, &with(Outcome::Alike))?;
@@ -216,6 +273,7 @@ impl<L: Log> Depot<L> {
                     now.mono,
                     route,
                     InFlight { stop: flight.stop + 1, kept: absent, has_settled_any, unknown, ..flight },
+                    &BTreeMap::new(),
                 );
                 return Ok(());
             }

@@ -7,6 +7,7 @@
 //! Those checks ask only about stays that had ended when it began, so no two releases wait for each other.
 
 mod answering;
+mod arrivals;
 mod belated;
 mod errands;
 mod leaving;

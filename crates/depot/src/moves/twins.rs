@@ -8,15 +8,16 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::ops::Range;
 
+use tiertrack_protocol::Now;
 use tiertrack_protocol::relay::Point;
-use tiertrack_protocol::twins::{Unpaired, Untimed, are_twins};
-use tiertrack_query::{Age, DepotId, Log, MessageId, Stamp, TWINS_WITHIN, Time, gap_in};
+use tiertrack_protocol::twins::{Among, Earlier, Fate, Untimed, are_twins, pair};
+use tiertrack_query::{Age, DepotId, Log, Millis, Stamp, TWINS_WITHIN, Time};
 
-use crate::Depot;
 use crate::stamps::StampReader;
+use crate::{Depot, IntakeError};
 
-/// So many of a sensor's readings are read for one parcel, in some tens of milliseconds. If there are more, any may be alike.
-const MOST_COMPARED: usize = 1 << 16;
+/// A broker is pinged four times in this long.
+const BEHIND_AFTER: Millis = 60_000;
 /// A question is asked again within a minute, if its answer is lost. By then far fewer than this many others have been.
 const MOST_REMEMBERED: usize = 1 << 16;
 
@@ -31,34 +32,29 @@ pub struct Twins {
     wanted_to: Time,
 }
 
+/// Of the readings that have no hashes in common. A gateway that posts to both depots has no queue, so the nearest in time is the twin.
 #[derive(Default)]
 struct Matches {
-    /// By the times of other depots' readings, what each has here.
-    matched: HashMap<Time, Twin>,
+    /// The times of other depots' readings that have twins here.
+    matched: HashSet<Time>,
     /// The times of readings here that are another's twin already, or that another depot has passed on. Two pulses are two readings.
     spent: HashSet<Time>,
-    /// Those that a message from a queue has been paired with. That is a guess, so each may yet prove to be a fresh one's twin.
-    paired: HashSet<Time>,
-}
-
-impl Matches {
-    fn is_free(&self, time: Time) -> bool {
-        !self.spent.contains(&time) && !self.paired.contains(&time)
-    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Twin {
     Same,
     Alike,
+    /// The message came here too, and has not counted. This is its mark.
+    Uncounted(Stamp),
 }
 
-/// Which of its own readings a depot compares another's with.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Among {
-    Counted,
-    /// For readings that are passed on. Their sender will say that it has not counted them, when it is asked about these.
-    PendingToo,
+/// What a depot has of another's readings of one sensor. See [`tiertrack_protocol::twins::Pairs`].
+#[derive(Default)]
+pub(super) struct Findings {
+    pub twins: Vec<Option<Twin>>,
+    pub earlier: Vec<u16>,
+    pub wants_more: bool,
 }
 
 /// One sensor's search.
@@ -68,6 +64,7 @@ struct Search<'a, L> {
     sensor: &'a str,
     among: Among,
     stamps: StampReader,
+    paired: HashSet<Time>,
     matches: &'a mut Matches,
 }
 
@@ -87,6 +84,11 @@ impl<L: Log> Depot<L> {
         self.twins.caught_up_to = to;
     }
 
+    /// Whether its broker may have a queue for it. If it does not know, it finds out.
+    pub fn is_behind_broker(&mut self, now: Now) -> bool {
+        self.may_yet_be_sent(self.date(now) - BEHIND_AFTER)
+    }
+
     /// Whether its own broker may yet bring a message that another depot's has brought at this time.
     pub(super) fn may_yet_be_sent(&mut self, time: Time) -> bool {
         let is_behind = self.releasing.has_broker() && self.twins.caught_up_to < time + TWINS_WITHIN;
@@ -96,43 +98,66 @@ impl<L: Log> Depot<L> {
         is_behind
     }
 
-    /// What it has of each of another depot's readings of one sensor.
     pub(super) fn find_twins(
         &mut self,
         (peer, sensor): (DepotId, &str),
-        points: &[(Point, Option<Untimed>)],
+        (points, earlier): (&[(Point, Option<Untimed>)], &Earlier),
         among: Among,
-    ) -> io::Result<Vec<Option<Twin>>> {
+    ) -> Result<Findings, IntakeError> {
         self.follow_pending()?;
+        let (mut findings, paired) = self.pair_by_count((peer, sensor), (points, earlier), among)?;
         let key = (peer, sensor.to_owned());
-        let mut matches = self
-            .twins
-            .by_sensor
-            .remove(&key)
-            .filter(|it| it.spent.len() + it.paired.len() < MOST_REMEMBERED)
-            .unwrap_or_default();
-        let mut search =
-            Search { depot: self, peer, sensor, among, stamps: StampReader::default(), matches: &mut matches };
+        let mut matches =
+            self.twins.by_sensor.remove(&key).filter(|it| it.spent.len() < MOST_REMEMBERED).unwrap_or_default();
+        let stamps = StampReader::default();
+        let mut search = Search { depot: self, peer, sensor, among, stamps, paired, matches: &mut matches };
+        let mut rest = points.iter().zip(&mut findings.twins).filter(|it| it.1.is_none());
         let outcome =
-            points.iter().try_for_each(|it| search.match_same(it.0, it.1)).and_then(|()| search.match_alike(points));
-        // One that an operator has accepted comes again as a plain reading.
-        let twin = |(point, untimed): &(Point, Option<Untimed>)| {
-            matches.matched.get(&point.time).copied().filter(|&it| it == Twin::Same || untimed.is_some())
-        };
-        let twins = Vec::from_iter(points.iter().map(twin));
+            rest.try_for_each(|(it, twin)| search.has_same(it.0, it.1).map(|has| *twin = has.then_some(Twin::Same)));
         // Any other is logged with a stamp that says whose it is, and perhaps under another time.
-        let unstamped = points.iter().zip(&twins).filter(|(it, twin)| twin.is_none() && it.1.is_none());
+        let unstamped = points.iter().zip(&findings.twins).filter(|(it, twin)| twin.is_none() && it.1.is_none());
         matches.spent.extend(unstamped.map(|it| it.0.0.time));
         self.twins.by_sensor.insert(key, matches);
-        outcome.map(|()| twins)
+        Ok(outcome.map(|()| findings)?)
+    }
+
+    /// Also returns the times of its own readings that are twins.
+    fn pair_by_count(
+        &mut self,
+        (peer, sensor): (DepotId, &str),
+        (points, earlier): (&[(Point, Option<Untimed>)], &Earlier),
+        among: Among,
+    ) -> Result<(Findings, HashSet<Time>), IntakeError> {
+        let readings = Vec::from_iter(points.iter().map(|it| (it.0.time, it.1)));
+        let Some((first, last)) = earlier.span_with(&readings) else {
+            let (twins, earlier) = (vec![None; points.len()], vec![0; earlier.runs.len()]);
+            return Ok((Findings { twins, earlier, wants_more: false }, HashSet::new()));
+        };
+        let arrivals = self.arrivals((peer, sensor), (first, last))?;
+        // An earlier release kept no hashes.
+        let is_whole =
+            arrivals.is_whole && self.twins.unstamped.get(sensor).is_none_or(|it| it.end <= first || last < it.start);
+        let pairs = pair(&readings, earlier, &arrivals.all, among);
+        let twin = |(&(time, untimed), own): (&(Time, Option<Untimed>), &Option<usize>)| {
+            let untimed = untimed?;
+            let twin = own.map(|own| match (arrivals.all[own], arrivals.stamps[own]) {
+                (own, mark) if own.fate == Fate::Uncounted => Twin::Uncounted(mark),
+                (own, _) if own.is_same_as(time, untimed) => Twin::Same,
+                _ => Twin::Alike,
+            });
+            twin.or((!is_whole && untimed.age != Age::Fresh && !untimed.is_yours).then_some(Twin::Alike))
+        };
+        let twins = readings.iter().zip(&pairs.twins).map(twin).collect();
+        let paired = pairs.twins.iter().flatten().map(|&own| arrivals.all[own].time).collect();
+        Ok((Findings { twins, earlier: pairs.earlier, wants_more: pairs.wants_more }, paired))
     }
 }
 
 impl<L: Log> Search<'_, L> {
     /// Takes the nearest. Parcels may come newest first, and must leave the earlier ones their own.
-    fn match_same(&mut self, Point { time, value }: Point, untimed: Option<Untimed>) -> io::Result<()> {
-        if self.matches.matched.contains_key(&time) {
-            return Ok(());
+    fn has_same(&mut self, Point { time, value }: Point, untimed: Option<Untimed>) -> io::Result<bool> {
+        if self.matches.matched.contains(&time) {
+            return Ok(true);
         }
         let peer = self.peer;
         let is_twin = |own: Point, stamp: Option<Stamp>| {
@@ -143,86 +168,30 @@ impl<L: Log> Search<'_, L> {
         let pending = self.pending(first, last).filter(|it| is_twin(it.0, Some(it.1)));
         let (mut twins, mut after) = (Vec::from_iter(pending.map(|it| it.0.time)), first - 1);
         // The caller's own search meets a gap too, and has it fetched.
-        while let Some(own) = self.next_after(after)?.flatten().filter(|it| it.time <= last) {
-            if (own.value == value || untimed.is_some()) && !self.matches.spent.contains(&own.time) {
-                let (stamp, unstamped) = (self.stamp_at(own.time)?, self.depot.twins.unstamped.get(self.sensor));
+        while let Some(own) = self.depot.next_counted(self.sensor, after)?.flatten().filter(|it| it.time <= last) {
+            if own.value == value && self.is_free(own.time) {
+                let stamp = self.stamps.of(self.depot, self.sensor, own.time)?;
+                let unstamped = self.depot.twins.unstamped.get(self.sensor);
                 let was_dated = stamp.is_some() || unstamped.is_some_and(|it| it.contains(&own.time));
                 twins.extend((was_dated && is_twin(own, stamp)).then_some(own.time));
             }
             after = own.time;
         }
-        if let Some(own) = twins.into_iter().min_by_key(|own| own.abs_diff(time)) {
-            self.matches.spent.insert(own);
-            self.matches.matched.insert(time, Twin::Same);
-        }
-        Ok(())
+        let twin = twins.into_iter().min_by_key(|own| own.abs_diff(time));
+        self.matches.spent.extend(twin);
+        self.matches.matched.extend(twin.map(|_| time));
+        Ok(twin.is_some())
     }
 
-    fn match_alike(&mut self, points: &[(Point, Option<Untimed>)]) -> io::Result<()> {
-        let unmatched = points.iter().filter(|it| !self.matches.matched.contains_key(&it.0.time));
-        let rest = Vec::from_iter(
-            unmatched.filter_map(|&(point, untimed)| Some((point.time, untimed.filter(|it| !it.is_yours)?))),
-        );
-        let first = rest.iter().map(|(time, it)| it.age.earliest(*time)).min();
-        let Some((first, last)) = first.zip(rest.iter().map(|it| it.0).max()) else { return Ok(()) };
-        let (mut unpaired, is_whole) = self.unpaired(first, last)?;
-        for (time, untimed) in rest {
-            let own = unpaired.pair(time, untimed);
-            self.matches.paired.extend(own);
-            let is_alike = own.is_some() || !is_whole && untimed.age != Age::Fresh;
-            self.matches.matched.extend(is_alike.then_some((time, Twin::Alike)));
-        }
-        Ok(())
+    fn is_free(&self, time: Time) -> bool {
+        !self.matches.spent.contains(&time) && !self.paired.contains(&time)
     }
 
-    /// Its broker's messages that may have been published between these times, and whether those are all.
-    fn unpaired(&mut self, first: Time, last: Time) -> io::Result<(Unpaired, bool)> {
-        let (mut unpaired, mut after) = (Unpaired::default(), first.saturating_sub(1));
-        for (own, stamp) in
-            self.pending(first, Time::MAX).filter(|it| self.matches.is_free(it.0.time)).take(MOST_COMPARED)
-        {
-            Untimed::of(&stamp, self.peer).into_iter().for_each(|it| unpaired.add(own.time, it));
-        }
-        // An earlier release kept no hashes.
-        let is_stamped =
-            self.depot.twins.unstamped.get(self.sensor).is_none_or(|it| it.end <= first || last < it.start);
-        let mut published = after;
-        for _ in 0..MOST_COMPARED {
-            let Some(next) = self.next_after(after)? else { break };
-            let Some(own) = next else { return Ok((unpaired, is_stamped)) };
-            let stamp = self.stamp_at(own.time)?;
-            // Only its own come in the order in which they were published.
-            let is_passed = stamp.is_some_and(|it| matches!(it.id, MessageId::Passed { .. }));
-            let untimed = stamp.and_then(|it| Untimed::of(&it, self.peer));
-            (after, published) = (own.time, untimed.map_or(own.time, |it| it.age.earliest(own.time)));
-            match untimed {
-                Some(_) if published > last && !is_passed => break,
-                Some(untimed) if self.matches.is_free(own.time) => unpaired.add(own.time, untimed),
-                _ => {}
-            }
-        }
-        Ok((unpaired, is_stamped && published > last))
-    }
-
-    /// Those that are not spent, and have stamps.
+    /// Those that are free, and have stamps.
     fn pending(&self, first: Time, last: Time) -> impl Iterator<Item = (Point, Stamp)> {
         let Depot { numbering, pending, .. } = self.depot;
-        let numbers = numbering.all_of_name(self.sensor).iter().filter(|_| self.among == Among::PendingToo);
-        let kept = numbers.flat_map(move |&no| pending.within(no, first..=last));
-        let free = kept.filter(|it| !self.matches.spent.contains(&it.time));
+        let numbers = numbering.all_of_name(self.sensor).iter().filter(|_| self.among == Among::All);
+        let free = numbers.flat_map(move |&no| pending.within(no, first..=last)).filter(|it| self.is_free(it.time));
         free.filter_map(|it| Some((Point { time: it.time, value: it.value }, pending.stamp_of(&it)?)))
-    }
-
-    /// The sensor's next reading that counts, if it has one. `None` if that may be in a gap.
-    fn next_after(&self, time: Time) -> io::Result<Option<Option<Point>>> {
-        let Depot { numbering, log, .. } = self.depot;
-        match log.reading_after(numbering.all_of_name(self.sensor), time, Time::MAX) {
-            Err(error) if gap_in(&error, log).is_some() => Ok(None),
-            next => Ok(Some(next?.map(|it| Point { time: it.time, value: it.value }))),
-        }
-    }
-
-    fn stamp_at(&mut self, time: Time) -> io::Result<Option<Stamp>> {
-        self.stamps.of(self.depot, self.sensor, time)
     }
 }

@@ -75,6 +75,19 @@ impl<L: Log> Depot<L> {
         outcome
     }
 
+    /// Logs the marks of messages that came while their sensors were elsewhere. Call after the last readings.
+    pub fn mark_kept(&mut self, now: Now, marks: &[Stamp]) -> io::Result<()> {
+        let Standing::Offering(offering) = &self.standing else {
+            panic!("kept messages are marked only in an offering")
+        };
+        let clock = self.clock.at(now).max(offering.promised + 1).max(self.sealed + 1);
+        let logged_at = clock.max(self.log.last_time().map_or(0, |last| last + 1));
+        self.clock.commit();
+        self.log_heard(logged_at)?;
+        let others = marks.iter().copied().map(Record::Stamp).collect();
+        self.log.append_batch(Batch { logged_at, boot: self.boot, readings: Vec::new(), others })
+    }
+
     fn log_kept(&mut self, now: Now, fleet: Version, readings: &[KeptReading]) -> Result<Receipt, IntakeError> {
         let Standing::Offering(offering) = &self.standing else {
             panic!("kept readings are logged only in an offering")

@@ -33,6 +33,8 @@ pub struct PendingIndex {
     /// For each of the two, those of any that have one.
     stamps: BTreeMap<Kept, Stamp>,
     suspect_stamps: BTreeMap<Kept, Stamp>,
+    /// By sensor, the furthest that any of the first has reached across moves, since it last had none.
+    reaches: BTreeMap<SensorNo, Millis>,
     /// `None` until it has read a log, and after a failure.
     seen: Option<Seen>,
 }
@@ -61,7 +63,7 @@ impl PendingIndex {
             Some(seen) if seen.spans == *spans && tip.facts.last_at < Some(seen.last_time) => {}
             Some(seen) => self.read(log, seen.last_time..=last_time, seen.records)?,
             None => {
-                (self.kept, self.suspect, self.stamps, self.suspect_stamps) = Default::default();
+                (self.kept, self.suspect, self.stamps, self.suspect_stamps, self.reaches) = Default::default();
                 spans.to_read().into_iter().try_for_each(|(from, to)| self.read(log, from..=to, 0))?;
             }
         }
@@ -92,7 +94,13 @@ impl PendingIndex {
                     };
                     let kept = Kept { sensor, time, kept_at: batch.logged_at, value, doubt };
                     set.insert(kept);
-                    stamps.extend(finder.of(reading).map(|stamp| (kept, stamp)));
+                    if let Some(stamp) = finder.of(reading) {
+                        stamps.insert(kept, stamp);
+                        if !doubt.awaits_operator() {
+                            let reach = self.reaches.entry(sensor).or_default();
+                            *reach = stamp.reach_across_moves().max(*reach);
+                        }
+                    }
                 }
                 Record::Resolved(it) => {
                     for (set, stamps) in
@@ -100,6 +108,9 @@ impl PendingIndex {
                     {
                         let range = bounds(it.sensor, it.first..=it.last);
                         set.extract_if(range, |kept| kept.kept_at == it.kept_at).for_each(|it| _ = stamps.remove(&it));
+                    }
+                    if self.stamps.range(bounds(it.sensor, Time::MIN..=Time::MAX)).next().is_none() {
+                        self.reaches.remove(&it.sensor);
                     }
                 }
                 _ => {}
@@ -116,9 +127,14 @@ impl PendingIndex {
     }
 
     /// That of a sensor's stamps, as far as its first and last show. Any between become those in turn.
-    pub fn reach(&self, sensor: SensorNo, of: fn(&Stamp) -> Millis) -> Millis {
-        let mut own = self.stamps.range(bounds(sensor, Time::MIN..=Time::MAX)).map(|it| of(it.1));
+    pub fn reach(&self, sensor: SensorNo) -> Millis {
+        let mut own = self.stamps.range(bounds(sensor, Time::MIN..=Time::MAX)).map(|it| it.1.reach());
         own.next().max(own.next_back()).unwrap_or(0)
+    }
+
+    /// None of a sensor's reaches further. A depot that a check leaves out is never asked later, so this must hold for all.
+    pub fn reach_across_moves(&self, sensor: SensorNo) -> Millis {
+        self.reaches.get(&sensor).copied().unwrap_or(0)
     }
 
     /// The suspect ones too.

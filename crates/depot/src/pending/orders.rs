@@ -70,7 +70,7 @@ impl<L: Log> Depot<L> {
         let kept = Vec::from_iter(self.chosen(now, chosen).filter(|it| is_due(it.0)).map(|it| it.1).take(MOST_SETTLED));
         let unchecked = match action {
             PendingAction::Accept => self.accept(now, &kept, &BTreeSet::new())?,
-            _ => self.resolve(now, &kept).map(|_| 0)?,
+            _ => self.mark_pending(now, &kept).and_then(|()| self.resolve(now, &kept)).map(|_| 0)?,
         };
         Ok(Order { pending, unchecked, ..order })
     }

@@ -7,6 +7,7 @@ use std::io;
 use tiertrack_query::{Found, Log, MessageId, SensorNo, Stamp, Time};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::marks::is_passed;
 use super::{Dater, Stamping};
 use crate::Incoming;
 
@@ -72,9 +73,12 @@ impl<L: Log> Dater<'_, L> {
         let mut pending =
             depot.numbering.all_of_name(sensor).iter().flat_map(|&no| depot.pending.within(no, time..=time));
         let own = self.own_stamps.of(depot, sensor, time)?.or_else(|| depot.pending.stamp_of(&pending.next()?));
-        // A reading that is passed on loses its message's id.
-        let is_passed = |it: Stamp| matches!(it.id, MessageId::Passed { .. });
-        Ok(own.is_some_and(|own| own.id != stamp.id && !own.is_of_same(&stamp) && !is_passed(own) && !is_passed(stamp)))
+        // A reading that is passed on loses its message's id. But one that stands for a mark is of no message that has a reading here.
+        let is_other = |own: Stamp| match stamp.id {
+            MessageId::Passed { came_at, .. } => came_at.is_some(),
+            _ => own.id != stamp.id && !own.is_of_same(&stamp),
+        };
+        Ok(own.is_some_and(|own| !is_passed(&own) && is_other(own)))
     }
 }
 

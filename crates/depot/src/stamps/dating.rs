@@ -1,6 +1,6 @@
 //! Gives each reading of a batch its time: the one that it had before if it is a repeat, and otherwise the first that is free.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 
 use tiertrack_protocol::Now;
@@ -167,7 +167,14 @@ impl<'a, L: Log> Dater<'a, L> {
             }
         }
         let mut news = Stamp::joined(news);
+        let mut marks = BTreeSet::new();
+        for own in stamps.chunk_by(|a, b| a.sensors == b.sensors) {
+            if let Some(from) = own.iter().filter(|it| it.is_mark()).map(|it| it.time).min() {
+                marks.extend(self.depot.indexed_marks(self.depot.numbering.first_of_name(own[0].sensors.0), from)?);
+            }
+        }
         for stamp in stamps.iter().filter(|it| it.count == 0) {
+            news.extend((stamp.is_mark() && !marks.contains(stamp)).then_some(stamp));
             if let MessageId::Key { key, body } = stamp.id {
                 news.extend((!self.sightings.bodies(key)?.contains(&body)).then_some(stamp));
             }

@@ -12,6 +12,7 @@ use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_query::{Batch, Gap, Log, MAX_BATCH, Mark, MessageId, Millis, Record, SensorNo, Stamp, Time};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::marks::is_passed;
 use crate::numbering::Numbering;
 
 /// Of each kind. That is over a day of one key a second, or a week of a hundred devices that send a frame every ten minutes. Each takes
@@ -21,7 +22,7 @@ const MOST_ENTRIES: usize = 100_000;
 const RECORDS_AT_ONCE: u64 = 200_000;
 /// The log is read back by so much at first, and by twice as much after each stretch that is short.
 const FIRST_STEP: Millis = 2000;
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Kind {
@@ -29,6 +30,7 @@ pub(super) enum Kind {
     Frame,
     Change,
     Delivery,
+    Mark,
 }
 
 /// What some stamps are listed under. They are in order of a time within it.
@@ -43,12 +45,15 @@ impl Heading {
         let stated = stamp.stated.filter(|_| !is_frame);
         let times = stated.into_iter().chain(stated.filter(|&it| it != stamp.time).map(|_| stamp.time));
         let own = Heading::of(stamp, name).filter(|it| it.0.0 != Kind::Change);
-        own.into_iter().chain(times.map(move |time| (Heading::of_changes(name), time)))
+        let last_time = stamp.time.saturating_add(stamp.count.into()) - 1;
+        let passed = is_passed(stamp).then_some((Heading::of_marks(name), last_time));
+        own.into_iter().chain(passed).chain(times.map(move |time| (Heading::of_changes(name), time)))
     }
 
     /// Where its id has it listed.
     pub fn of(stamp: &Stamp, name: SensorNo) -> Option<(Heading, Time)> {
         Some(match stamp.id {
+            _ if stamp.is_mark() => (Heading::of_marks(name), stamp.time),
             MessageId::None | MessageId::Passed { .. } => return None,
             MessageId::Key { key, .. } => (Heading(Kind::Key, key), 0),
             MessageId::Frame { count, .. } => {
@@ -64,6 +69,10 @@ impl Heading {
     pub fn of_changes(name: SensorNo) -> Heading {
         Heading(Kind::Change, name.into())
     }
+
+    pub fn of_marks(name: SensorNo) -> Heading {
+        Heading(Kind::Mark, name.into())
+    }
 }
 
 /// A heading's number, a time, and a log time.
@@ -72,7 +81,7 @@ type Entry = (u64, Time, Time);
 #[derive(Default, Serialize, Deserialize)]
 pub struct StampIndex {
     /// By [`Kind`].
-    entries: [BTreeSet<Entry>; 4],
+    entries: [BTreeSet<Entry>; 5],
     /// The log's last record when it was last looked at, and its log time. `None` until a stamp has been sought.
     end: Option<(Mark, Time)>,
     /// What has yet to be read before that, in order, each as `after < logged_at <= to`.
@@ -112,6 +121,12 @@ impl StampIndex {
 
     pub(super) fn has_room_for_keys(&self) -> bool {
         self.entries[Kind::Key as usize].len() < MOST_ENTRIES
+    }
+
+    /// Whether it has forgotten none of the marks that were logged from this time on.
+    pub(super) fn has_marks_from(&self, time: Time) -> bool {
+        let marks = &self.entries[Kind::Mark as usize];
+        marks.len() < MOST_ENTRIES || marks.iter().any(|it| it.2 < time)
     }
 
     /// Whether it is in use, and the log has gone on by so many records or is another.
@@ -164,11 +179,13 @@ impl StampIndex {
                 Record::Request(request) => Stamp { id: request.id(), ..Stamp::default() },
                 _ => continue,
             };
-            if let MessageId::Delivery { is_marked: false, settled_to: settled_to @ 1.., .. } = stamp.id {
+            if let MessageId::Delivery { is_marked: false, settled_to: settled_to @ 1.., .. } = stamp.id
+                && !stamp.is_mark()
+            {
                 self.settled = self.settled.max((batch.logged_at, settled_to));
             }
-            // Only a stated time is listed by sensor.
-            let last = if stamp.stated.is_some() { stamp.sensors.1 } else { stamp.sensors.0 };
+            // Only these are listed by sensor.
+            let last = if stamp.stated.is_some() || is_passed(&stamp) { stamp.sensors.1 } else { stamp.sensors.0 };
             for sensor in (stamp.sensors.0..=last).take(room) {
                 room -= 1;
                 for (Heading(kind, number), time) in Heading::all_of(&stamp, numbering.first_of_name(sensor)) {

@@ -11,6 +11,7 @@ mod clashes;
 mod dating;
 mod elsewhere;
 mod index;
+mod marks;
 mod sightings;
 
 use std::io;
@@ -162,7 +163,10 @@ impl<L: Log> Depot<L> {
 
     /// The log time after which a message of this time has been logged, if it has.
     fn searched_for(&self, now: Now, time: Time) -> Time {
-        let clock = self.clock.at(now);
+        self.searched_from(self.clock.at(now), time)
+    }
+
+    fn searched_from(&self, clock: Time, time: Time) -> Time {
         let time = time.min(clock).saturating_sub(READING_AHEAD.as_millis());
         time.max(self.before_resets(clock, OTHERS_SEARCHED))
     }

@@ -140,7 +140,7 @@ impl Redeliveries {
         let unless_copy = |ids: Ids, is_copy: bool| {
             (!is_copy || filters.ids.is_empty()).then_some(Ids { may_be_copy: is_copy, ..ids })
         };
-        let age = self.saved.backlog.came(message.packet_id.is_some(), now);
+        let age = self.saved.backlog.came(message, now);
         let checksum = checksum_of(&message.topic, &message.payload);
         // A stall holds back a message and its copies alike.
         let times = |age| (if let Age::Since(from) = age { from } else { now }, now);

@@ -8,6 +8,7 @@
 
 mod branch;
 mod entry;
+mod forerunners;
 
 use std::collections::VecDeque;
 use std::io;
@@ -18,10 +19,11 @@ use tiertrack_depot::{Depot, IntakeError, KeptReading};
 use tiertrack_protocol::Now;
 use tiertrack_protocol::rejections::Reason;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_query::{Log, MessageId, Time, Version};
+use tiertrack_query::{Log, MessageId, SensorNo, Time, Version};
 
 use self::branch::Branch;
 pub use self::entry::{Entry, Part, Verdicts};
+use self::forerunners::Forerunners;
 use crate::delivery::{Delivery, Ids};
 use crate::series::Holders;
 use crate::{Files, side_file};
@@ -66,6 +68,7 @@ impl File {
 /// How far the inbox has got with new sensors.
 struct Offer {
     branch: Branch,
+    forerunners: Forerunners,
     /// The number of the next file to be read, and then what is left to be logged.
     next: u64,
     readings: Option<VecDeque<(Version, KeptReading)>>,
@@ -188,7 +191,10 @@ impl Inbox {
             self.looked_at = Some(last);
         } else if depot.status(now).is_heard {
             self.heard_for += (now.mono - last).min(4 * LOOK_EVERY);
-            while self.files.front().is_some_and(|it| it.written + WOULD_HAVE_HEARD <= self.heard_for) {
+            // The last messages before a queue show where that begins.
+            while self.files.front().is_some_and(|it| it.written + WOULD_HAVE_HEARD <= self.heard_for)
+                && !depot.is_behind_broker(now)
+            {
                 self.forget_oldest()?;
             }
             if self.dropped_after + WOULD_HAVE_HEARD <= self.heard_for {
@@ -206,20 +212,28 @@ impl Inbox {
     ) -> Result<(), IntakeError> {
         let layout = depot.layout().ok_or(IntakeError::NotAdmitted)?.clone();
         let offer = self.offer.take().filter(|it| it.branch.is_for(&layout));
-        let mut offer = offer.unwrap_or_else(|| Offer { branch: Branch::new(layout.clone()), next: 0, readings: None });
+        let mut offer = offer.unwrap_or_else(|| {
+            let forerunners = Forerunners::new(&layout, depot.stays_since(self.read_to().unwrap_or(usize::MAX)));
+            Offer { branch: Branch::new(layout.clone()), forerunners, next: 0, readings: None }
+        });
         // After a failure here it begins again.
         if offer.readings.is_none() && self.read_next_file(depot, now, holders, &mut offer)? {
             self.offer = Some(offer);
             return Ok(());
         }
         let offer = self.offer.insert(offer);
-        let readings = offer.readings.get_or_insert_with(|| offer.branch.take_readings(depot).into());
+        let readings = offer.readings.get_or_insert_with(|| {
+            let readings = offer.branch.take_readings(depot);
+            offer.forerunners.leave_out(&layout, readings.iter().map(|it| it.1));
+            readings.into()
+        });
         if let Some(&(fleet, _)) = readings.front() {
             let some = Vec::from_iter(readings.iter().take(AT_ONCE).take_while(|it| it.0 == fleet).map(|it| it.1));
             depot.offer_kept(now, fleet, &some)?;
             readings.drain(..some.len());
         }
         if readings.is_empty() {
+            offer.forerunners.marks().chunks(AT_ONCE).try_for_each(|some| depot.mark_kept(now, some))?;
             let lost_to = offer.branch.unread_to.max(self.marks.dropped_to);
             for no in Vec::from_iter(depot.stays_since(self.read_to().unwrap_or(usize::MAX))) {
                 let sensor = &layout.sensors[usize::from(no)];
@@ -239,11 +253,13 @@ impl Inbox {
         depot: &mut Depot<L>,
         now: Now,
         holders: &mut Holders,
-        Offer { branch, next, .. }: &mut Offer,
+        Offer { branch, forerunners, next, .. }: &mut Offer,
     ) -> io::Result<bool> {
         let files = self.files.iter().filter(|it| it.number >= *next);
         let with_first = files.filter_map(|it| Some((it, depot.stays_since(it.known.max(self.marks.read_to)).next()?)));
-        let wanted = Vec::from_iter(with_first.filter(|(file, first)| branch.may_be_for(file.latest, *first)).take(2));
+        let is_wanted =
+            |(file, first): &(&File, SensorNo)| branch.may_be_for(file.latest, *first) || forerunners.are_wanted();
+        let wanted = Vec::from_iter(with_first.filter(is_wanted).take(2));
         let Some(&(file, first)) = wanted.first() else { return Ok(false) };
         let mut has_lost_one = false;
         for entry in self.entries_in(file)? {
@@ -253,6 +269,7 @@ impl Inbox {
             };
             // It came no later than the next.
             branch.unread_to = branch.unread_to.max(std::mem::take(&mut has_lost_one).then_some(entry.arrival));
+            forerunners.read(&entry);
             if branch.may_be_for(entry.latest, first) {
                 branch.read((depot, now), holders, &entry, first)?;
             }

@@ -377,10 +377,12 @@ impl Scene {
     }
 
     /// Whether a sensor has left this depot for one whose log has yet to hear that it is retired. What that is sent still counts.
+    /// Once this depot has released the sensor, it passes on nothing that is new.
     fn passes_to_one_that_has_it(&self, node: Node, sensor: &str) -> bool {
         let layout = self.world.site(node).process.as_ref().and_then(|it| it.layout());
         let stay = layout.and_then(|it| it.stays.iter().rfind(|stay| it.sensors[usize::from(*stay.0)].name == sensor));
-        stay.and_then(|it| it.1.left.as_ref()).is_some_and(|left| {
+        let released = self.world.site(node).log().tip().facts.released;
+        stay.and_then(|it| it.1.left.as_ref()).filter(|left| left.version > released).is_some_and(|left| {
             let depot = left.now_at.0 as usize;
             let heard = self.world.sites[depot].log().tip().facts.heard.last().map_or(0, |it| it.1.fleet);
             let sensors = &self.world.control.state.catalog().depots[depot].sensors;

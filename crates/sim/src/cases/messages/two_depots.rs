@@ -173,8 +173,7 @@ fn a_queue_leaves_its_twin_to_a_fresh_message_that_follows_it_closely() {
 }
 
 #[test]
-#[should_panic(expected = "a message counts too often")]
-fn known_issue_a_message_counts_twice_if_it_closely_follows_equal_ones_that_a_stall_held_back() {
+fn a_message_counts_once_if_it_closely_follows_equal_ones_that_a_stall_held_back() {
     fresh_one_follows_a_wait(true);
 }
 
@@ -285,25 +284,18 @@ fn door_tours(seed: u64, rest: Range<Millis>) -> Result<()> {
     Ok(())
 }
 
-/// Each depot has saved a later time than the last queue's, before the next begins.
+/// Where outages follow each other closely, one depot's queue is dated after the other's seems to have begun.
 #[test]
-fn a_doors_twins_at_a_shared_broker_have_all_counted_if_outages_are_minutes_apart() {
-    let failure = |seed| door_tours(seed, 90_000..100_000).err().map(|error| format!("seed {seed}: {error:.300}"));
+fn a_doors_twins_at_a_shared_broker_have_all_counted() {
+    let rest = |seed: u64| [0..3000, 90_000..100_000, 5000..15_000][seed as usize % 3].clone();
+    let failure = |seed| door_tours(seed, rest(seed)).err().map(|error| format!("seed {seed}: {error:.300}"));
     let failures: Vec<_> = super::seeds("0..24").into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{} fail:\n{}", failures.len(), failures.join("\n"));
 }
 
-/// The first queue was dated after the second seems to have begun, so its messages may be in both.
-#[test]
-#[should_panic(expected = "30 count of 32")]
-fn known_issue_a_new_message_is_a_twin_if_the_other_depot_has_lately_taken_a_queue_too() {
-    door_tours(2, 5000..15_000).unwrap();
-}
-
 /// The new depot had been sent the first, a moment before it lost its broker. The old depot's clock may be that far behind.
 #[test]
-#[should_panic(expected = "a message is lost")]
-fn known_issue_a_new_message_is_a_twin_if_an_equal_one_came_just_before_its_queue_began() {
+fn a_new_message_is_no_twin_though_an_equal_one_came_just_before_its_queue_began() {
     let mut scene = sharing(false);
     scene.run_for(3000).unwrap();
     send_unevenly(&mut scene);
@@ -314,10 +306,55 @@ fn known_issue_a_new_message_is_a_twin_if_an_equal_one_came_just_before_its_queu
     scene.finish().unwrap();
 }
 
+/// One depot loses the broker, and then the other. The first comes back, and the door moves while the second is away.
+#[test]
+fn only_messages_that_have_counted_are_twins_if_both_depots_were_away_from_their_broker() {
+    for (are_far, first) in [false, true].into_iter().flat_map(|far| [(far, 0), (far, 1)]) {
+        let mut scene = sharing(are_far);
+        swing(&mut scene, 2, 2000);
+        scene.off_broker = Some(first);
+        swing(&mut scene, 5, 2000);
+        scene.act(Action::Kill { node: Node::Depot(1 - first) }).unwrap();
+        swing(&mut scene, 2, 2000);
+        scene.off_broker = None;
+        swing(&mut scene, 1, 2000);
+        scene.apply(all_at(Some((1, 0)))).and_then(|()| scene.run_for(3000)).unwrap();
+        swing(&mut scene, 4, 2000);
+        scene.finish().unwrap_or_else(|error| panic!("{are_far} {first}: {error}"));
+        assert_eq!(tally(&scene).0, 28, "{are_far} {first}");
+    }
+}
+
+/// The new depot's queue takes several parcels, and holds a stay at each of the others. The first depot restarts between any two parcels,
+/// or is away for good, so that its hub answers.
+#[test]
+fn a_long_queue_has_as_many_twins_as_have_counted_whoever_answers() {
+    for is_away in [false, true] {
+        let mut scene = sharing(false);
+        swing(&mut scene, 2, 700);
+        scene.off_broker = Some(1);
+        for depot in [2, 1] {
+            swing(&mut scene, 20, 700);
+            scene.run_for(1000).and_then(|()| scene.apply(all_at(Some((depot, 0))))).unwrap();
+            scene.run_for(6000).unwrap();
+        }
+        swing(&mut scene, 40, 700);
+        scene.act(Action::Kill { node: Node::Depot(0) }).unwrap();
+        scene.off_broker = None;
+        for _ in 0..40 {
+            let node = Node::Depot(0);
+            if !is_away {
+                scene.act(Action::Kill { node }).and_then(|()| scene.act(Action::Start { node })).unwrap();
+            }
+            scene.run_for(8000).unwrap();
+        }
+        assert_eq!(tally(&scene), (164, 80), "{is_away}");
+    }
+}
+
 /// It hands over ten a second, and answers each ping between two of them.
 #[test]
-#[should_panic(expected = "a message counts too often")]
-fn known_issue_a_message_counts_at_both_depots_if_their_broker_paces_a_queue_for_over_a_minute() {
+fn a_message_counts_once_though_a_shared_broker_paces_a_queue_for_over_a_minute() {
     let mut scene = sharing(false);
     scene.off_broker = Some(1);
     (1..=700).for_each(|value| _ = scene.send(Way::Untimed, value, 0));
@@ -330,6 +367,25 @@ fn known_issue_a_message_counts_at_both_depots_if_their_broker_paces_a_queue_for
         scene.run_for(100).unwrap();
     }
     scene.finish().unwrap();
+}
+
+/// The new depot's lost disk had been sent the first two, and the others are new. Or it had not, and there are no others.
+#[test]
+fn a_new_disk_cannot_tell_where_its_queue_began_and_leaves_that_to_an_operator() {
+    for was_sent_them in [true, false] {
+        let mut scene = sharing(false);
+        scene.off_broker = (!was_sent_them).then_some(1);
+        swing(&mut scene, 1, 2000);
+        scene.off_broker = Some(1);
+        scene.act(Action::Wipe { depot: 1 }).and_then(|()| scene.apply(all_at(Some((1, 0))))).unwrap();
+        scene.run_for(4000).unwrap();
+        // The old depot hears no more from the broker.
+        scene.stalled = Some(0);
+        swing(&mut scene, usize::from(was_sent_them), 2000);
+        scene.off_broker = None;
+        scene.act(Action::Start { node: Node::Depot(1) }).and_then(|()| scene.run_for(60_000)).unwrap();
+        assert_eq!(tally(&scene), (2, 2), "{was_sent_them}");
+    }
 }
 
 /// Its sensor has left and come back, so the first depot is asked about it again once it is accepted.
