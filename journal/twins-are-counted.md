@@ -35,6 +35,9 @@ All the failures below had under 3 s, but for one in the first row.
 
 Only the first row had double counts. They came from a fault that was older: when a sensor came back before a reply did, a reading was paired with a neighbour though it had itself been passed on.
 
+**With a real Mosquitto,** one of five runs then counted a door's message twice, which no seed had. The door sent more than a parcel tells of, so the count began amid a queue of the new depot's.
+That left it two marks too many, and no pause followed in which the count would have come right. A reading may now take a mark only after such a pause.
+
 **Wrong guesses.** That the depot that is asked needs no marks, since only what has counted matters: its own queue may reach back into a third depot's stay. That a second mark could say that the first was spent: the passed reading then kept its wide span, and made false twins at the next move.
 
 ## A paced queue

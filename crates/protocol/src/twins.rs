@@ -294,17 +294,27 @@ fn pair_among(
     for Equals { mut sent, passed, own } in by_hash.into_values() {
         sent.sort_by_key(|it| it.run.time);
         let reach = sent.iter().filter(|it| it.is_reading()).map(|it| it.earliest()).min().unwrap_or(Time::MAX);
-        let is_unplaced = |&no: &usize| {
-            among.has(&arrivals[no]) && arrivals[no].earliest() < earlier.from && reach <= arrivals[no].came_at()
-        };
-        pairs.wants_more |= !earlier.is_all && own.iter().any(is_unplaced);
+        let equal = own.iter().map(|&no| &arrivals[no]);
+        let sure_from = sure_from(earlier.from, &sent, equal.clone());
+        let is_in_doubt = |it: &Arrival| among.has(it) && it.earliest() < sure_from && reach <= it.came_at();
+        pairs.wants_more |= !earlier.is_all && equal.clone().any(is_in_doubt);
         let (own_sent, own_passed): (Vec<_>, Vec<_>) = own.iter().partition(|&&no| arrivals[no].untimed.lag.is_some());
-        let mut walk = Walk { arrivals, among, from: earlier.from, pairs: &mut pairs, explained: &mut explained };
+        let mut walk =
+            Walk { arrivals, among, from: earlier.from, sure_from, pairs: &mut pairs, explained: &mut explained };
         let left = walk.in_order(&sent, &own_sent);
         walk.in_order(&left, &own_passed);
-        Walk { from: Time::MAX, ..walk }.in_order(&passed, &own);
+        Walk { from: Time::MAX, sure_from: Time::MAX, ..walk }.in_order(&passed, &own);
     }
     (pairs, explained)
+}
+
+/// From when the count is sure. A queue here that began before all that is told may be miscounted, and so may all that follows it unbroken.
+fn sure_from<'a>(from: Time, told: &[Told], own: impl Iterator<Item = &'a Arrival> + Clone) -> Time {
+    let untold = own.clone().filter(|it| it.earliest() < from.saturating_sub(SPELL)).map(Arrival::came_at).max();
+    let Some(end) = untold.filter(|&it| it >= from.saturating_sub(TWINS_WITHIN)) else { return from };
+    let spans = own.map(|it| (it.earliest(), it.came_at())).chain(told.iter().map(|it| (it.earliest(), it.run.time)));
+    let extend = |end: Time, (first, last)| if first <= end { end.max(last) } else { end };
+    BTreeSet::from_iter(spans).into_iter().fold(end, extend).saturating_add(1).max(from)
 }
 
 /// Messages with one hash.
@@ -343,8 +353,9 @@ impl Told {
 struct Walk<'a> {
     arrivals: &'a [Arrival],
     among: Among,
-    /// See [`Earlier::from`].
+    /// See [`Earlier::from`] and [`sure_from`].
     from: Time,
+    sure_from: Time,
     pairs: &'a mut Pairs,
     explained: &'a mut usize,
 }
@@ -382,7 +393,7 @@ impl Walk<'_> {
         match told.place {
             Place::Reading(_) if !self.among.has(own) => false,
             // It would then count, so the one that it takes must be sure.
-            Place::Reading(_) if own.fate == Fate::Uncounted => self.from <= own.earliest(),
+            Place::Reading(_) if own.fate == Fate::Uncounted => self.sure_from <= own.earliest(),
             Place::Reading(_) => !told.is_yours && !own.untimed.is_yours,
             Place::Earlier(_) => {
                 !(told.run.is_counted && own.fate == Fate::Counted)
@@ -476,5 +487,25 @@ mod tests {
             pair(&readings, &earlier, &own, Among::All),
             Pairs { twins: vec![Some(1)], earlier: vec![], wants_more: true }
         );
+    }
+
+    /// Two of the queue here came before all that is told, so each told one takes an earlier one's mark, and the last two marks are left.
+    #[test]
+    fn a_count_that_began_amid_a_queue_lets_no_reading_take_a_mark_until_a_break() {
+        for (gap, twin) in [(0, 7), (2000, 6)] {
+            let sender = [
+                arrivals(Fate::Counted, Age::Since(3000), 6000..6003),
+                arrivals(Fate::Counted, Age::Fresh, [6200 + gap]),
+                arrivals(Fate::Pending, Age::Since(5900 + 2 * gap), [20_000]),
+            ];
+            let own = [
+                arrivals(Fate::Uncounted, Age::Since(0), 4000..4003),
+                arrivals(Fate::Uncounted, Age::Fresh, [5800, 5900, 6200 + gap, 11_000]),
+                arrivals(Fate::Counted, Age::Fresh, [12_000]),
+            ];
+            let readings = [(20_000, Some(sender[2][0].untimed))];
+            let earlier = Earlier::of(&sender.concat(), &readings, (2500, true));
+            assert_eq!(pair(&readings, &earlier, &own.concat(), Among::All).twins, [Some(twin)]);
+        }
     }
 }

@@ -10,7 +10,7 @@ use std::io;
 use tiertrack_protocol::Now;
 use tiertrack_protocol::relay::Point;
 use tiertrack_protocol::twins::{Arrival, Earlier, Fate, Untimed};
-use tiertrack_query::{Age, DepotId, Log, MessageId, Millis, Stamp, TWINS_WITHIN, Time, gap_in};
+use tiertrack_query::{Age, DepotId, Log, MessageId, Millis, SensorNo, Stamp, TWINS_WITHIN, Time, gap_in};
 
 use crate::pending::Kept;
 use crate::stamps::StampReader;
@@ -18,6 +18,8 @@ use crate::{Depot, IntakeError};
 
 /// So many of a sensor's readings are read for one parcel, in some tens of milliseconds.
 const MOST_COMPARED: usize = 1 << 16;
+/// An inbox keeps a message for at least this long, and for twice as long at most.
+const INBOX_KEEPS: Millis = 600_000;
 
 /// How far before its readings a parcel tells of equal messages.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -31,7 +33,7 @@ pub(super) enum Depth {
 
 impl Depth {
     fn millis(self) -> Millis {
-        if self == Depth::All { 1_200_000 } else { 6 * TWINS_WITHIN }
+        if self == Depth::All { 2 * INBOX_KEEPS } else { 6 * TWINS_WITHIN }
     }
 }
 
@@ -76,10 +78,25 @@ impl<L: Log> Depot<L> {
             let queued = arrivals.all.iter().filter(|it| it.untimed.age.is_queued() && it.time <= last);
             match queued.map(Arrival::earliest).min().filter(|&it| it < from && first - from < Depth::All.millis()) {
                 Some(start) => from = start - Depth::Moments.millis(),
-                None if arrivals.is_whole => return Ok(Some(Past { arrivals: arrivals.all, from, depth })),
-                None => return Ok(Some(Past { arrivals: arrivals.all, from: last, depth: Depth::All })),
+                None => {
+                    let from = from.max(self.marked_from(kept[0].sensor));
+                    let is_whole = arrivals.is_whole && self.has_marks_from(from);
+                    let (from, depth) = if is_whole { (from, depth) } else { (last, Depth::All) };
+                    return Ok(Some(Past { arrivals: arrivals.all, from, depth }));
+                }
             }
         }
+    }
+
+    /// From when the log knows of each message for this number's stay. The inbox is read for marks only after a move.
+    fn marked_from(&self, sensor: SensorNo) -> Time {
+        let (first, layout) = (self.first_of_stay(sensor), &self.numbering.layout);
+        let added_at = layout.history.time_of(layout.sensors[usize::from(first)].added);
+        if self.has_moved_here(first) { added_at.saturating_sub(INBOX_KEEPS) } else { added_at }
+    }
+
+    fn has_moved_here(&self, sensor: SensorNo) -> bool {
+        self.numbering.layout.stays.get(&self.first_of_stay(sensor)).is_some_and(|it| it.came.is_some())
     }
 
     /// Those that may have been published between these times, and perhaps others.

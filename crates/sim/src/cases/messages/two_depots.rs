@@ -352,6 +352,25 @@ fn a_long_queue_has_as_many_twins_as_have_counted_whoever_answers() {
     }
 }
 
+/// The new depot takes a long queue just as the old one does. The old one then fails, and passes on what it had missed.
+#[test]
+fn no_message_counts_twice_though_more_came_before_a_queue_than_a_parcel_tells_of() {
+    let mut scene = sharing(false);
+    scene.off_broker = Some(1);
+    swing(&mut scene, 30, 600);
+    scene.act(Action::Kill { node: Node::Depot(0) }).unwrap();
+    swing(&mut scene, 3, 600);
+    scene.off_broker = None;
+    swing(&mut scene, 4, 600);
+    scene.act(Action::Start { node: Node::Depot(0) }).unwrap();
+    swing(&mut scene, 12, 100);
+    scene.act(Action::Kill { node: Node::Depot(0) }).unwrap();
+    swing(&mut scene, 3, 600);
+    scene.apply(all_at(Some((1, 0)))).and_then(|()| scene.run_for(3000)).unwrap();
+    swing(&mut scene, 5, 600);
+    scene.finish().unwrap();
+}
+
 /// It hands over ten a second, and answers each ping between two of them.
 #[test]
 fn a_message_counts_once_though_a_shared_broker_paces_a_queue_for_over_a_minute() {
