@@ -275,7 +275,12 @@ fn pair_among(
         by_hash.entry(run.hash).or_default().sent.push(Told { run, place: Place::Earlier(no), is_yours: false });
     }
     let mut unpaired = BTreeSet::from_iter(arrivals.iter().enumerate().map(|(no, it)| (it.time, no)));
+    let mut firsts = BTreeMap::new();
     for (no, time, untimed) in readings.iter().enumerate().filter_map(|(no, it)| Some((no, it.0, it.1?))) {
+        // Two mappings may have made two values of one message that was sent again.
+        if *firsts.entry((time, untimed.hash)).or_insert(no) != no {
+            continue;
+        }
         let Untimed { hash, age, lag, is_yours } = untimed;
         let run = Run { hash, time: untimed.span(time).1, age, count: 1, is_counted: false };
         let (equals, told) = (by_hash.entry(hash).or_default(), Told { run, place: Place::Reading(no), is_yours });
@@ -305,6 +310,8 @@ fn pair_among(
         walk.in_order(&left, &own_passed);
         Walk { from: Time::MAX, sure_from: Time::MAX, ..walk }.in_order(&passed, &own);
     }
+    let first_of = |(no, &(time, it)): (usize, &(Time, Option<Untimed>))| it.map_or(no, |it| firsts[&(time, it.hash)]);
+    pairs.twins = readings.iter().enumerate().map(first_of).map(|no| pairs.twins[no]).collect();
     (pairs, explained)
 }
 

@@ -112,6 +112,9 @@ impl<L: Log> Depot<L> {
         let pending =
             kept.filter_map(|it| Some((Stamp { time: it.time, ..self.pending.stamp_of(&it)? }, Fate::Pending)));
         stamps.extend(pending.filter(|it| it.0.age().earliest(it.0.time) <= last).take(MOST_COMPARED));
+        // Two values for one time are one message's, under two mappings.
+        let mut times = BTreeSet::new();
+        stamps.retain(|it| times.insert(it.0.time));
         stamps.extend(marks.into_iter().map(|it| (it, Fate::Uncounted)));
         let has_marks = self.has_marks_from(first);
         let arrival = |(stamp, fate): (Stamp, Fate)| {

@@ -33,7 +33,7 @@ struct Harshness {
 }
 
 /// Each has lost or doubled a message, or was wrongly said to, and is run beside any others.
-const ONCE_FAILED: [u64; 6] = [117, 250, 284, 502, 523, 605];
+const ONCE_FAILED: [u64; 7] = [117, 235, 250, 284, 502, 523, 605];
 
 fn run(seed: u64) -> Result<()> {
     let rng = &mut Rng::with_seed(seed);
