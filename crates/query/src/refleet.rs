@@ -14,7 +14,13 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::too_many_groups;
 use crate::columns::Columns;
 use crate::fleet::{MAX_SENSORS, check_size, too_many_sensors};
-use crate::{Catalog, DepotEntry, Fleet, FleetEdit, HubEntry, HubId, Problems, Profile, Sensor, StaleAfter, Time};
+use crate::{
+    Catalog, DepotEntry, DepotId, Edition, Fleet, FleetEdit, FleetSensor, HubEntry, HubId, Problems, Profile, Sensor,
+    SensorNo, StaleAfter, Time,
+};
+
+/// How many of a depot's sensors may have left the file together, before its later rows have to be looked up by name.
+const NEARBY: usize = 16;
 
 /// What applying a fleet would do, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -256,8 +262,8 @@ impl<'a> Merge<'a> {
 
     fn sensors(&mut self, depot_ids: &HashMap<&String, usize>, columns: &Columns) {
         let (before, fleet) = (self.catalog.depots.clone(), self.fleet);
-        let mut places = HashMap::new();
-        for place @ (id, number) in self.concerned() {
+        let (mut places, in_order) = (HashMap::new(), self.in_order(depot_ids));
+        for place @ (id, number) in self.concerned(&in_order) {
             // A name's working sensor, if it has one, is the one that is kept.
             let sensor = &before[id].sensors[number];
             let kept = places.entry(&sensor.name).or_insert(place);
@@ -266,7 +272,7 @@ impl<'a> Merge<'a> {
         let (Catalog { version, depots, label_sets, .. }, diff) = (&mut *self.catalog, &mut self.diff);
         let (mut sets, mut rows) = (IndexSet::<_, RandomState>::from_iter(label_sets.drain(..)), HashMap::new());
         let relabelled_depots: HashSet<_> = diff.depots_relabelled.iter().cloned().collect();
-        for sensor in &fleet.sensors {
+        for (row, sensor) in fleet.sensors.iter().enumerate() {
             crate::effort::check();
             let (name, id) = (&sensor.name, depot_ids[&sensor.depot]);
             let read = || {
@@ -275,7 +281,8 @@ impl<'a> Merge<'a> {
                 (set as u32, (profile != Profile::default()).then(|| Arc::new(profile)))
             };
             let (set, profile) = rows.entry(&sensor.labels).or_insert_with(read).clone();
-            let place = places.remove(name);
+            let place =
+                in_order.get(row).copied().flatten().map(|(_, no)| (id, no.into())).or_else(|| places.remove(name));
             match place {
                 None => diff.sensors_added.push(name.clone()),
                 Some((old, number)) if depots[old].sensors[number].retired.is_some() => {
@@ -323,11 +330,31 @@ impl<'a> Merge<'a> {
         }
     }
 
-    /// The places of all the sensors that the change names. A whole fleet names every one, if only by leaving it out.
-    fn concerned(&self) -> Vec<(usize, usize)> {
+    /// For each row of a whole fleet, its working sensor if that is its depot's next. Nearly all are, which spares a table of millions of names.
+    fn in_order(&self, depot_ids: &HashMap<&String, usize>) -> Vec<Option<(DepotId, SensorNo)>> {
+        if self.edit.is_some() || self.catalog.edition != Edition::Present {
+            return Vec::new();
+        }
+        let mut passed = vec![0; self.catalog.depots.len()];
+        let find = |row: &FleetSensor| {
+            let id = depot_ids[&row.depot];
+            let rest = &self.catalog.depots[id].sensors[passed[id]..];
+            let skipped = rest.iter().take(NEARBY).position(|it| it.name == row.name)?;
+            passed[id] += skipped + 1;
+            rest[skipped].retired.is_none().then_some((id as DepotId, passed[id] as SensorNo - 1))
+        };
+        self.fleet.sensors.iter().map(find).collect()
+    }
+
+    /// The places of all the sensors that the change names, but for those that were found `in_order`. A whole fleet names every one,
+    /// if only by leaving it out.
+    fn concerned(&self, in_order: &[Option<(DepotId, SensorNo)>]) -> Vec<(usize, usize)> {
         let Some(edit) = self.edit else {
-            let depots = self.catalog.depots.iter().enumerate();
-            return depots.flat_map(|(id, depot)| (0..depot.sensors.len()).map(move |number| (id, number))).collect();
+            let mut are_found = Vec::from_iter(self.catalog.depots.iter().map(|it| vec![false; it.sensors.len()]));
+            in_order.iter().flatten().for_each(|&(id, no)| are_found[id as usize][usize::from(no)] = true);
+            let others =
+                |(id, all): (usize, Vec<bool>)| (0..all.len()).filter(move |&no| !all[no]).map(move |no| (id, no));
+            return are_found.into_iter().enumerate().flat_map(others).collect();
         };
         let names = self.fleet.sensors.iter().map(|it| &it.name).chain(&edit.retired_sensors).map(String::as_str);
         self.catalog.places_of(names).into_iter().map(|(id, number)| (id as usize, number.into())).collect()

@@ -31,6 +31,10 @@ proptest! {
         let mut patched = whole.clone();
         for fleet in &fleets[1..] {
             let (_, diff) = patched.apply_patch(patched.patch_to(fleet).unwrap(), 7).unwrap();
+            // That release looked every row up by its name.
+            let mut by_name = whole.clone();
+            by_name.set_edition(tiertrack_query::Edition::Release0_5);
+            prop_assert_eq!(&diff, &by_name.diff(fleet).unwrap());
             prop_assert_eq!(diff, whole.apply(fleet, 7).unwrap());
             prop_assert_eq!(postcard::to_stdvec(&patched).unwrap(), postcard::to_stdvec(&whole).unwrap());
         }
