@@ -23,6 +23,9 @@ pub(super) struct DepotView {
     /// If its log is ahead, it has reported nothing of what happened after this. Otherwise `Time::MAX`.
     pub lived_to: Time,
     pub silent: Arc<SilentSensors>,
+    /// Every frame asks this of every depot, and so need not follow pointers to the silent sensors or the catalog.
+    pub may_have_silent: bool,
+    pub home: HubId,
     pub is_quiet: bool,
     fresh_for: Duration,
     liveness: Liveness,
@@ -174,7 +177,9 @@ impl DepotView {
         DepotView {
             cursor,
             lived_to: depot.dating.lived_to.unwrap_or(Time::MAX),
+            may_have_silent: !silent.reported.0.is_empty() || cursor.fleet < state.catalog.fleet_version,
             silent,
+            home: state.catalog.depots[id as usize].home,
             is_quiet: state.catalog.depots[id as usize].stale_after.is_quiet(),
             fresh_for: cursor.freshness.fresh_for() + state.leeway(id),
             liveness: depot.liveness.clone(),

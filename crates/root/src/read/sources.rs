@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use itertools::Either;
+use itertools::{Either, Itertools};
 use tiertrack_protocol::Shared;
 use tiertrack_protocol::answers::{Answers, HomeSummary, Source, Summary, withheld};
 use tiertrack_query::{Catalog, DepotId, HubId, Time};
@@ -116,8 +116,7 @@ impl Sources {
             troubled.extend(trouble.contains(&true).then_some((Reverse(trouble), id)));
         }
         homes.retain(|home| home.depots + home.guests > 0);
-        troubled.sort_unstable();
-        let worst = troubled.iter().take(MOST_NAMED).map(|&(_, id)| self.source(id)).collect();
+        let worst = troubled.iter().k_smallest(MOST_NAMED).map(|&(_, id)| self.source(id)).collect();
         Summary { homes, troubled: troubled.len(), worst }
     }
 
@@ -171,7 +170,10 @@ impl Sources {
 
     pub(super) fn silent(&self, id: DepotId) -> &[SilentSensor] {
         let depot = &self.depots[id as usize];
-        depot.silent.at(&self.catalog, depot.time_for_silence(self.time, &self.leaders))
+        match depot.may_have_silent {
+            true => depot.silent.at(&self.catalog, depot.time_for_silence(self.time, &self.leaders)),
+            false => &[],
+        }
     }
 
     fn sees_all_of(&self, id: DepotId) -> bool {
@@ -191,8 +193,8 @@ impl Sources {
     }
 
     pub(super) fn hub_and_home(&self, id: DepotId) -> [HubId; 2] {
-        let home = self.catalog.depots[id as usize].home;
-        [self.depots[id as usize].via.unwrap_or(home), home]
+        let DepotView { via, home, .. } = self.depots[id as usize];
+        [via.unwrap_or(home), home]
     }
 
     fn hub_name(&self, hub: HubId) -> &str {
