@@ -48,3 +48,13 @@ With three real roots, streams lasted through each of three such changes, with s
 ## What we had missed
 
 A snapshot is due when applying has taken long enough, since a replay takes as long. A change that had been tried now seemed cheap, so a root that restarted after three of them used 34 core-seconds where 15 restore its snapshot. The trial's time now counts too.
+
+## What still stands in the way
+
+These are from the profiles of the run on many machines, and nothing was built for them.
+
+| | Where its time went | Next |
+|---|---|---|
+| A restart, 39 s | 3 s reading, 7 s compiling, 3 s for groups and totals on one thread, and 24 s applying about 110 s of log. Only the compiling is now shorter | Even when calm, 45% of applying was adoptions, so catching up follows the number of moves. Reports are cache misses all over, with no hot spot. A snapshot is half unchanged catalog. Saved apart, snapshots could be frequent, and a replay short |
+| The leader's death, 3.3 s | 0.75 s to elect. The largest hub had its sync 1.2 s later, and its depots were covered 0.4 to 1.2 s after that | A sync on a new link has nothing to be coded against. A third of the hubs' took 1.1 core-seconds, 45% of it deflating at level 6. A lower level for large ones would save the largest about 0.1 s, at some bytes |
+| A query or a rule | Still tried and then applied, 1.0 and 2.6 core-seconds each time | Findings for these would have to rest on the query's start, and not on its text |
