@@ -1,6 +1,6 @@
 # Hubs vouch at every start, and only answers wait for them
 
-**Status.** It stands.
+**Status.** It stands. [A thaw now pages](paging-while-nothing-counts.md) in the waits that it left.
 
 It replaces two rows of [vouching](vouching.md): whom a reboot asks, and whom a founding does.
 
