@@ -41,6 +41,8 @@ pub struct Source {
     pub silent: BTreeMap<String, Option<Ms>>,
     pub reset_at: Option<Ms>,
     #[serde(default)]
+    pub broke_at: Option<Ms>,
+    #[serde(default)]
     pub lost: Vec<(Ms, Ms)>,
     pub archived_to: Option<Ms>,
     /// `None` if it is not even null.

@@ -10,6 +10,7 @@ use std::collections::{HashMap, HashSet};
 use super::corrections::Step;
 use super::faults::Faults;
 use super::fleet::Fleet;
+use super::holes::{self, Break};
 use super::record::Watched;
 use super::sent::{Reading, Sent};
 use super::violation::{Kind, Violations};
@@ -23,6 +24,8 @@ pub struct History {
     counts: Vec<u64>,
     /// Log times at which the fleet's step is known.
     steps: Vec<(Ms, Step)>,
+    /// Each has an empty batch.
+    pub(super) breaks: Vec<Break>,
 }
 
 impl History {
@@ -50,12 +53,23 @@ impl History {
             let (batches, steps) = Witness { fleet, depot, sent, watched, faults }.check(log, found);
             History::new(batches, steps)
         });
+        let breaks = holes::breaks(&watched.depots[depot].sightings);
+        holes::check(name, &breaks, sent, faults, found);
         for History { batches, .. } in [&by_receipts].into_iter().chain(&by_log) {
             if let Some([earlier, later]) = batches.array_windows().find(|[earlier, later]| later.0 < earlier.0) {
                 found.add(Kind::Backward, earlier.0, || format!("{name} logged at {} after {}", later.0, earlier.0));
             }
         }
-        by_log.unwrap_or(by_receipts)
+        let History { mut batches, steps, .. } = by_log.unwrap_or(by_receipts);
+        for Break { at, .. } in &breaks {
+            batches.insert(batches.partition_point(|batch| batch.0 < *at), (*at, Vec::new()));
+        }
+        History { breaks, ..History::new(batches, steps) }
+    }
+
+    /// How many breaks have ended its sensors' stays by a log time.
+    pub(super) fn stay_at(&self, time: Option<Ms>) -> usize {
+        self.breaks.partition_point(|it| Some(it.at) <= time)
     }
 
     pub(super) fn new(mut batches: Vec<(Ms, Vec<Reading>)>, steps: Vec<(Ms, Step)>) -> History {
@@ -64,7 +78,7 @@ impl History {
             readings.sort_by_key(|reading| reading.time);
             counts.push(counts[counts.len() - 1] + readings.len() as u64);
         }
-        History { batches, counts, steps }
+        History { batches, counts, steps, breaks: Vec::new() }
     }
 
     /// Of the first so many batches.
@@ -83,7 +97,7 @@ impl History {
         let mut newest = HashMap::new();
         let all = self.batches.iter().flat_map(|(at, readings)| readings.iter().map(move |&reading| (*at, reading)));
         all.map(move |(at, reading)| {
-            let newest = newest.entry(fleet.name_of(reading.sensor)).or_insert(Ms::MIN);
+            let newest = newest.entry((fleet.name_of(reading.sensor), self.stay_at(Some(at)))).or_insert(Ms::MIN);
             *newest = reading.time.max(*newest);
             (at, reading, *newest == reading.time)
         })

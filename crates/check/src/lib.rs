@@ -19,6 +19,7 @@ pub mod excursions;
 pub mod faults;
 pub mod fleet;
 pub mod history;
+mod holes;
 pub mod losses;
 mod moves;
 pub mod observer;

@@ -294,7 +294,7 @@ impl Observer {
     fn unsettled(&self, view: &View) -> Option<Key> {
         let mut due = view.rows.iter().filter(|(key, _)| !self.is_new(key.query, view.moment));
         let leeway = |key: &Key| self.fleet.leeway_of(&self.questions[key.query as usize].sources(key.group).depots);
-        let is_overdue = |key, row, time| is_overdue(&self.questions, key, row, time);
+        let is_overdue = |key, row, time| is_overdue(&self.questions, (key, row), &view.sources, time);
         due.find(|(key, row)| is_overdue(key, row, view.time) && is_overdue(key, row, view.time - leeway(key)))
             .map(|(key, _)| *key)
     }

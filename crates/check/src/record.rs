@@ -100,6 +100,7 @@ pub struct Source {
     pub stale: bool,
     pub silent: Vec<(u32, Option<Ms>)>,
     pub reset_at: Option<Ms>,
+    pub broke_at: Option<Ms>,
     pub lost: Vec<LostRange>,
     #[serde(default)]
     pub owed: Option<(Ms, Ms)>,

@@ -2,7 +2,7 @@
 
 use super::faults::{Faults, clear_of};
 use super::questions::{Aggregate, Question, Within};
-use super::record::{Answered, Key, Row, Snapshot, Watched};
+use super::record::{Answered, Key, Row, Snapshot, Source, Watched};
 use super::truth::Truths;
 use super::violation::{Kind, Violations};
 use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER};
@@ -89,15 +89,24 @@ pub fn flaw_on_its_face(question: &Question, key: &Key, row: &Row) -> Option<&'s
     }
 }
 
-/// Whether a row is neither settled nor superseded, although its window ended over 10 s before `time`.
-pub fn is_overdue(questions: &[Question], key: &Key, row: &Row, time: Ms) -> bool {
-    let window = key.window.zip(questions[key.query as usize].tumbles_every());
-    !row.settled && !row.superseded && window.is_some_and(|(start, every)| start + every <= time - STALE_AFTER)
+/// Whether a row is neither settled nor superseded, although its window ended over 10 s before `time`. One that was open at a break may never settle.
+pub fn is_overdue(questions: &[Question], (key, row): (&Key, &Row), sources: &[Source], time: Ms) -> bool {
+    let question = &questions[key.query as usize];
+    let Some(window) = key.window.zip(question.tumbles_every()).map(|(start, every)| start..start + every) else {
+        return false;
+    };
+    let broke_in_it = |&depot: &u32| sources[depot as usize].broke_at.is_some_and(|at| window.contains(&(at - 1)));
+    !row.settled
+        && !row.superseded
+        && window.end <= time - STALE_AFTER
+        && !question.sources(key.group).depots.iter().any(broke_in_it)
 }
 
 /// In the closing snapshot, which shows every window of the run, none may be overdue.
 pub fn check_settled(questions: &[Question], closing: &Snapshot, load_end: Ms, found: &mut Violations) {
-    for (key, row) in closing.rows.iter().filter(|(key, row)| is_overdue(questions, key, row, load_end)) {
+    for (key, row) in
+        closing.rows.iter().filter(|(key, row)| is_overdue(questions, (key, row), &closing.sources, load_end))
+    {
         let name = || questions[key.query as usize].describe(key.group, key.window);
         found.add(Kind::Progress, closing.moment, || {
             format!("{} never settled; covered to {:?}", name(), row.covered_to)

@@ -1,6 +1,6 @@
 //! Checks every state in which a source was ever shown: its count, its silent sensors, its staleness and its progress.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use super::faults::{Fault, Faults, Node, Outage, clear_of, may_be_mistimed};
@@ -10,6 +10,7 @@ use super::record::{Answered, Sighting, Watched};
 use super::sent::Sent;
 use super::throttling::Ingress;
 use super::violation::{Kind, Violations};
+use super::witness::Witness;
 use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER, WORST_TIME_ERROR, epochs, losses, throttling};
 
 /// The earliest that a source may be shown as stale.
@@ -222,8 +223,11 @@ impl Case<'_> {
         for (&sensor, times) in &self.logged {
             let is_working = self.fleet.sensors[sensor].steps.contains(&source.step);
             let grace = 2 * self.fleet.period(sensor).unwrap_or(0) + self.fleet.uploads_every(sensor).unwrap_or(0);
-            let (last_logged, own_time) =
-                times[..times.partition_point(|it| Some(it.0) <= source.covered_to)].last().copied().unzip();
+            let (last_logged, own_time) = times[..times.partition_point(|it| Some(it.0) <= source.covered_to)]
+                .last()
+                .copied()
+                .filter(|it| Some(it.0) > source.broke_at)
+                .unzip();
             // A log may be ahead, but no reading came after an answer that covers it.
             let came_by = last_logged.map(|at| at.min(received[0].max(*first)));
             let is_behind = came_by.zip(own_time).is_some_and(|(came_by, time)| came_by - time > BEHIND_AFTER + grace);
@@ -310,7 +314,11 @@ impl Case<'_> {
         if source.owed.is_some() {
             found.add(Kind::Progress, closing.moment, || format!("{} never pays what it owes: {source:?}", self.name));
         }
-        if self.history.readings_to(source.covered_to) < all || source.pending > 0 {
+        let &Case { fleet, depot, sent, watched, faults, .. } = self;
+        let is_in_doubt = Witness { fleet, depot, sent, watched, faults }.doubts(&self.history.batches);
+        let doubted = sent.batches.iter().flat_map(|batch| batch.taken.iter().filter(|it| is_in_doubt(batch, it)));
+        let may_be_pending = HashSet::<_>::from_iter(doubted.map(|it| (fleet.name_of(it.sensor), it.time))).len();
+        if self.history.readings_to(source.covered_to) < all || source.pending > may_be_pending as u64 {
             found.add(Kind::CountLate, closing.moment, || {
                 format!("{} acknowledged {all} in all, but {source:?}", self.name)
             });

@@ -149,6 +149,10 @@ struct Stays<'a> {
 }
 
 impl Stays<'_> {
+    fn new(fleet: &Fleet) -> Stays<'_> {
+        Stays { fleet, by_name: HashMap::new(), were_newest: HashSet::new() }
+    }
+
     fn insert(&mut self, reading: Reading, added: &mut Vec<Paired>, replaced: &mut Vec<Paired>) {
         let stay = self.by_name.entry(self.fleet.name_of(reading.sensor)).or_default();
         let before = stay.range(..reading.time).next_back().map(|(_, it)| *it);
@@ -201,7 +205,7 @@ impl<'a> Truth<'a> {
     pub fn add(&self, depot: usize, history: &History) -> Result<()> {
         let db = sensor_table(self.fleet, self.fleet.depots[depot].sensors.iter().copied())?;
         let mut tables = Tables::new(&db, self.questions, depot as u32)?;
-        let mut stays = Stays { fleet: self.fleet, by_name: HashMap::new(), were_newest: HashSet::new() };
+        let mut stays = Stays::new(self.fleet);
         let mut windows: HashMap<Key, Piece> = HashMap::new();
         let mut done = 0;
         let mut pieces = Vec::new();
@@ -209,8 +213,11 @@ impl<'a> Truth<'a> {
         let oldest_window = wants.values().flatten().filter_map(|want| want.key.window).min().unwrap_or(Ms::MAX);
         for ((batches, step), wants) in wants {
             let (mut added, mut replaced) = (Vec::new(), Vec::new());
-            for &reading in history.batches[done..batches].iter().flat_map(|batch| &batch.1) {
-                stays.insert(reading, &mut added, &mut replaced);
+            for (logged_at, readings) in &history.batches[done..batches] {
+                if history.breaks.iter().any(|it| it.at == *logged_at) {
+                    stays = Stays::new(self.fleet);
+                }
+                readings.iter().for_each(|&reading| stays.insert(reading, &mut added, &mut replaced));
             }
             done = batches;
 

@@ -295,6 +295,7 @@ fn number_source(source: &api::Source, fleet: &Fleet) -> Option<(usize, Source)>
             stale,
             silent,
             reset_at,
+            broke_at: source.broke_at,
             lost: source.lost.clone(),
             owed,
             archived_to,

@@ -59,10 +59,13 @@ impl Salvage {
         if let Some(fetched) = self.fetch.and_then(|fetch| fetcher.take(fetch)) {
             self.batches.splice(..0, fetched.stretches.into_iter().flat_map(placed));
             self.fetch = None;
-            if let Some(Hole { end, earlier: None, .. }) = fetched.holes.first()
-                && let Some(&earlier) = boot_ends.iter().rfind(|it| it.count < end.count)
-            {
-                self.fetch_back_from(fetcher, earlier);
+            let is_in = |hole: &Hole, it: &Mark| {
+                (hole.earlier.map_or(0, |it| it.mark.count) + 1..hole.end.count).contains(&it.count)
+            };
+            let passed_over = boot_ends.iter().filter(|end| fetched.holes.iter().any(|hole| is_in(hole, end)));
+            if let Some(&end) = passed_over.max_by_key(|it| it.count) {
+                self.batches.retain(|(parent, ..)| parent.count >= end.count);
+                self.fetch_back_from(fetcher, end);
             }
         }
         self.fetch.is_some()

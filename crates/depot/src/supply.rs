@@ -204,8 +204,9 @@ impl<L: Log> Depot<L> {
         if self.supplier.salvage.is_none() && self.fetch_from_hubs(now, gap) {
             return true;
         }
+        let boot_ends = self.boot_ends_of(self.log.tip());
         let salvage = self.supplier.salvage.get_or_insert_with(|| Salvage::begin(&mut self.fetcher, gap, after));
-        salvage.is_fetching(&mut self.fetcher, &self.holes.boot_ends)
+        salvage.is_fetching(&mut self.fetcher, &boot_ends)
     }
 
     /// Call when the archive accounts for all up to this log time.

@@ -7,11 +7,11 @@ use anyhow::Result;
 use rusqlite::{Connection, Statement};
 
 use super::{Listed, Rule};
-use crate::Ms;
 use crate::corrections::Step;
 use crate::fleet::Fleet;
 use crate::history::History;
 use crate::questions::{sensor_table, words};
+use crate::{LOG_TIME_SLACK, Ms};
 
 /// How far a depot was covered before a list was asked for, and after it had come.
 pub type Covered = (Option<Ms>, Option<Ms>);
@@ -23,6 +23,8 @@ pub struct Point {
     time: Ms,
     value: f64,
     is_late: bool,
+    /// How many breaks came before it.
+    stay: usize,
 }
 
 /// A run that is an excursion.
@@ -69,7 +71,14 @@ impl Run {
         let (least, greatest) = history.steps_at(Some(self.possible_at));
         let is_by_reading = self.points.iter().chain(&self.end).any(|it| it.logged_at >= self.possible_at);
         let is_optional = !is_by_reading && cut_in != Step::MAX && greatest >= cut_in;
-        (is_by_reading || least < cut_in).then_some(Run { cut_in, is_optional, ..self })
+        let is_in_time =
+            (is_by_reading || least < cut_in) && self.broke_at(history).is_none_or(|at| self.possible_at < at);
+        is_in_time.then_some(Run { cut_in, is_optional, ..self })
+    }
+
+    /// The break that cuts it.
+    fn broke_at(&self, history: &History) -> Option<Ms> {
+        history.breaks.get(self.points[0].stay).filter(|_| self.end.is_none()).map(|it| it.at)
     }
 
     /// When its last late reading was logged.
@@ -92,8 +101,10 @@ impl Run {
     pub fn fits(&self, listed: &Listed, (before, after): Covered, history: &History) -> bool {
         let has_had = |value| self.points.iter().any(|it| Some(it.logged_at) <= after && is_same(it.value, value));
         let is_cut_by = |step: Step| self.end.is_none() && self.cut_in != Step::MAX && step >= self.cut_in;
+        let broke_by = |time| self.broke_at(history).filter(|&at| Some(at) <= time);
         let ends_well = match (listed.end, listed.cut) {
-            (None, false) if is_cut_by(history.steps_at(before).0) => false,
+            (None, false) if is_cut_by(history.steps_at(before).0) || broke_by(before).is_some() => false,
+            (Some(end), true) if broke_by(after).is_some_and(|at| (at - end).abs() <= LOG_TIME_SLACK) => true,
             (None, false) => self.end.is_none_or(|it| Some(it.logged_at) > before),
             (None, true) => false,
             (Some(end), false) => {
@@ -161,22 +172,24 @@ impl<'a> Finder<'a> {
 
     /// `points` are in order of time.
     fn holds(&mut self, points: &[Point]) -> Result<Vec<bool>> {
-        let (mut holds, mut previous) = (Vec::new(), None::<f64>);
-        for point in points {
+        let mut holds = Vec::new();
+        for (place, point) in points.iter().enumerate() {
+            let previous = points[..place].last().filter(|it| it.stay == point.stay).map(|it| it.value);
             let key = (point.sensor, point.value.to_bits(), previous.map(f64::to_bits));
             if !self.holds.contains_key(&key) {
                 let holds = self.select.exists((point.sensor as i64, point.value, previous))?;
                 self.holds.insert(key, holds);
             }
             holds.push(self.holds[&key]);
-            previous = Some(point.value);
         }
         Ok(holds)
     }
 
     fn runs(&mut self, points: &[Point]) -> Result<Vec<Run>> {
         let holds = self.holds(points)?;
-        let joins = |a: &Point, b: &Point| a.sensor == b.sensor || self.cut_in(a.sensor.min(b.sensor)) == Step::MAX;
+        let joins = |a: &Point, b: &Point| {
+            a.stay == b.stay && (a.sensor == b.sensor || self.cut_in(a.sensor.min(b.sensor)) == Step::MAX)
+        };
         let (mut runs, mut first) = (Vec::new(), 0);
         for (place, last) in points.iter().enumerate() {
             let next = points.get(place + 1).filter(|next| joins(last, next));
@@ -208,10 +221,11 @@ fn stays<'a>(fleet: &'a Fleet, history: &History) -> BTreeMap<&'a str, Vec<Point
     let mut stays = BTreeMap::<&str, Vec<Point>>::new();
     for (logged_at, reading, is_newest) in history.arrivals(fleet) {
         let (sensor, time, value) = (reading.sensor, reading.time, reading.value);
-        let point = Point { logged_at, sensor, time, value, is_late: !is_newest };
+        let point =
+            Point { logged_at, sensor, time, value, is_late: !is_newest, stay: history.stay_at(Some(logged_at)) };
         stays.entry(fleet.sensors[sensor].name()).or_default().push(point);
     }
-    stays.values_mut().for_each(|points| points.sort_by_key(|it| it.time));
+    stays.values_mut().for_each(|points| points.sort_by_key(|it| (it.stay, it.time)));
     stays
 }
 

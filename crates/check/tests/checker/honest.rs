@@ -143,7 +143,10 @@ pub fn covered(sent: &Sent, to: Ms) -> Vec<(Ms, Reading, Option<Reading>)> {
     log.into_iter().map(row).collect()
 }
 
-fn database(fleet: &Fleet, sent: &[Sent], second: Ms) -> Connection {
+/// With the log time of d4's break, if it has one.
+type Logs<'a> = (&'a [Sent], Option<Ms>);
+
+fn database(fleet: &Fleet, (sent, broke_at): Logs, second: Ms) -> Connection {
     let db = Connection::open_in_memory().unwrap();
     db.execute_batch(
         "CREATE TABLE log (sensor, kind, region, time, value REAL, previous REAL, elapsed REAL);
@@ -155,6 +158,7 @@ fn database(fleet: &Fleet, sent: &[Sent], second: Ms) -> Connection {
     let mut insert = db.prepare("INSERT INTO log VALUES (?, ?, ?, ?, ?, ?, ?)").unwrap();
     for (depot, sent) in sent.iter().enumerate() {
         for (_, Reading { sensor, time, value }, previous) in covered(sent, covered_to(depot, second)) {
+            let previous = previous.filter(|it| depot != 3 || (Some(it.time) < broke_at) == (Some(time) < broke_at));
             let labels = &fleet.sensors[sensor].labels;
             let (previous, elapsed) = previous.map(|it| (it.value, (time - it.time) as f64 / 1000.0)).unzip();
             insert.execute((&labels[0], &labels[2], &labels[3], time, value, previous, elapsed)).unwrap();
@@ -184,15 +188,17 @@ fn source(fleet: &Fleet, sent: &Sent, depot: usize, second: Ms) -> Source {
         stale_after: None,
         silent: fleet.depots[depot].sensors.iter().filter_map(silent).collect(),
         reset_at: (!sent.losses.is_empty() && to > RESET_AT).then_some(RESET_AT),
+        broke_at: None,
         lost: Vec::new(),
         archived_to: None,
         copied_to: None,
     }
 }
 
-fn frame(fleet: &Fleet, sent: &[Sent], second: Ms, closing: bool) -> Frame {
-    let sources: Vec<_> = (0..sent.len()).map(|depot| source(fleet, &sent[depot], depot, second)).collect();
-    let (now, held) = (database(fleet, sent, second), database(fleet, sent, 50));
+fn frame(fleet: &Fleet, logs @ (sent, broke_at): Logs, second: Ms, closing: bool) -> Frame {
+    let mut sources: Vec<_> = (0..sent.len()).map(|depot| source(fleet, &sent[depot], depot, second)).collect();
+    sources[3].broke_at = broke_at.filter(|&at| at <= covered_to(3, second));
+    let (now, held) = (database(fleet, logs, second), database(fleet, logs, 50));
     let mut answers = Vec::new();
     for ((name, aggregate, kind, _, by_region, every, _), definition) in QUERIES.into_iter().zip(definitions()) {
         let is_held = name == "hottest" && (51..=56).contains(&second);
@@ -251,8 +257,13 @@ impl Run {
 
     /// The honest answers over these readings.
     pub fn of(sent: Vec<Sent>) -> Run {
+        Run::breaking_at(sent, None)
+    }
+
+    pub fn breaking_at(sent: Vec<Sent>, broke_at: Option<Ms>) -> Run {
         let fleet = fleet();
-        let frames = (0..=SECONDS + 1).map(|second| frame(&fleet, &sent, second, second > SECONDS)).collect();
+        let frames =
+            (0..=SECONDS + 1).map(|second| frame(&fleet, (&sent, broke_at), second, second > SECONDS)).collect();
         let outage = |node: &str, fault, from, to| Outage { node: node.into(), fault, from: at(from), to: at(to) };
         Run {
             frames,

@@ -5,6 +5,7 @@ mod clocks;
 mod copies;
 mod excursions;
 mod harsh;
+mod holes;
 mod honest;
 mod late;
 mod lost_disks;
