@@ -132,3 +132,16 @@ The parts that counted at the two depots last 3.6 s and 3.3 s, under a `for` of 
 Seeds 250 and 559 of the simulator's messages fail, outside the range that is run. [Their entry](messages-through-moves-and-crashes.md#the-simulators-messages) blames the oracle, and we did not check that.
 
 We did not read the replays of 0.5.0, the evaluator's changes, crowded percentiles, the archive's readers, or the lab's tools for many machines.
+
+## What the harsh run loosened
+
+A model that wrote none of them read the judges and limits that came of [tracing the harsh run](the-harsh-run-traced.md), and ran their tests.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `time` gets 5 s while a root's clock is wrong, or all have just started | Agreed | That is the promise. At other times it is stricter |
+| A slow `logged_at` is excused until a depot that started with a wrong clock has a path | **Tightened** | It was also excused if the depot had been current, so long as no path had lasted 30 s. And after a start with a true clock it was only called late. Both are now wrong |
+| `archive verify` lets a loss begin 1 ms earlier | Agreed | Whoever could hide records so could already have claimed the next millisecond, and either is shown as a loss |
+| The run's history is 8 days old | Agreed | At 3 days the fault had no effect on most days of the week |
+| The limit on a slow start with no root in reach | Agreed | Its test has both runs. Not to step is the safe result, since a log cannot go back |
+| The limit on a log that starts from a late word | Agreed, **once it had its second run** | The test had only the delay on the way down. It now has it on the way up too, where to follow the clock would be wrong. The roots cannot tell either: in both, a report arrives 6 s after its log time |
