@@ -1,6 +1,6 @@
 # A hub of thousands of depots
 
-**Status.** It stands.
+**Status.** It stands, but there are now [fewer fallbacks](busy-hubs.md#fewer-adoptions).
 
 **Problem.** One hub filled a core at 1,600 depots. Each event walked all links several times, and in a storm each asking link searched all members by name. A dead hub's depots all went
 to the next hub, which was then declared down too, and each move cost a config at the root. The aim is 3,000 depots, with 99.9% current 3 s after their hub dies.

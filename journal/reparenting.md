@@ -1,6 +1,6 @@
 # Moving depots between hubs
 
-**Status.** It stands.
+**Status.** It stands, as amended by [busy hubs](busy-hubs.md).
 
 **Problem.** The root holds only the *sum* over a hub's depots. When the hub dies, its depots move to another, and its
 last report may or may not have arrived. They must not count twice, and recovery time is the figure that matters most.
