@@ -66,8 +66,11 @@ impl State {
         self.placement.by_hub.iter().filter(is_held).copied().collect()
     }
 
-    /// Keeps those up to date after a change, for a few bytes each.
+    /// Keeps those up to date after a change, for a few bytes each. Hubs' acknowledgements need budget to spare, as for whole ones.
     pub(in crate::state) fn amend_standby_configs(&mut self, amendments: Vec<(HubId, DepotId, ConfigAmendment)>) {
+        if !self.has_spare_budget() {
+            return;
+        }
         for part in amendments.chunk_by(|a, b| a.0 == b.0).flat_map(|of_hub| of_hub.chunks(CONFIGS_AT_ONCE)) {
             let named = part.iter().map(|(hub, depot, amendment)| {
                 let config = Some(tag(amendment.digest));
