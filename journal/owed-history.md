@@ -56,7 +56,7 @@ A depot offers when it is ready, so no grant waits for a pass over the log and t
 
 ## What the simulator found
 
-`--tune owe=true` makes every gap of two beats a debt, which puts debts among all the other faults. Of the first 300 such seeds:
+`--owe` makes every gap of two beats a debt, which puts debts among all the other faults. Of the first 300 such seeds:
 
 - One showed coverage going back. A depot got its first sensor in a row after the outage, and the row, which had lacked nothing of it, then named `after`. It now names the last cursor without that sensor, as a held row does.
 - Six missed a row. A request from the beginning leaves out leading windows that are empty, and the roots cannot know how old the owed readings are. The judge no longer demands those while the source shows `owed`.
@@ -65,7 +65,13 @@ A depot offers when it is ready, so no grant waits for a pass over the log and t
 - 7100083 was the judge's. A rebuilt disk reported before it had fetched the start of a spell, so an excursion was explained for less long than it might be, as is documented. The judge knew of trimmed and damaged log, but not of that.
   It now allows too short an explanation just while the covered cursor came from a disk with a gap.
 
-One ordinary seed in four now draws that setting.
+One ordinary seed in four now draws that setting. Of 750 seeds with it, once excursions were owed, five were late, and two showed that a step which is folded in slices repeats each checkpoint's extremes.
+
+Three more faults came out as this met other work:
+
+- An amendment dropped the layout's list of sliding queries. The hub then took every row for a sliding one, and **dropped what was paid.** It now refuses a debt under a layout that lacks that list.
+- The setting was at first a field of the tuning. A founding command is kept in parts, as bare bytes, so an earlier release's log no longer founded anything. Only a depot needs the setting, so it is now the simulator's to give.
+- A debt that began at a break was never paid if a sensor had been relabelled, since the payer asked for the log's tip there. The judge had excused it for the hole before it, and now excuses only a hole in what is owed.
 
 ## Measured so far
 

@@ -27,8 +27,13 @@ pub(super) struct Deferral {
 
 impl Deferral {
     /// For a report that ends an outage, from `old` towards `to`, if that may owe anything. The evaluator is at `old`.
-    pub fn of((layout, tuning): (&Layout, Tuning), evaluator: &Evaluator, old: Cursor, to: Time) -> Option<Deferral> {
-        let (long, least_bytes) = if tuning.owes_readily { (2 * tuning.beat, 0) } else { (LONG_OUTAGE, LEAST_BYTES) };
+    pub fn of(
+        (layout, tuning, is_eager): (&Layout, Tuning, bool),
+        evaluator: &Evaluator,
+        old: Cursor,
+        to: Time,
+    ) -> Option<Deferral> {
+        let (long, least_bytes) = if is_eager { (2 * tuning.beat, 0) } else { (LONG_OUTAGE, LEAST_BYTES) };
         let is_long = old.covered_to().is_some_and(|from| Duration::between(from, to) > long);
         if !is_long || !old.debt.has_room() || old.is_restored {
             return None;

@@ -23,6 +23,8 @@ use super::session::Session;
 /// What one report does about its depot's debt. None of it holds unless that is sent.
 #[derive(Default)]
 pub(super) struct Payment {
+    /// As in [`Depot::owing_readily`].
+    pub owes_readily: bool,
     pub debt: Debt,
     pub entries: Spans<MeasureNo>,
     /// As of the cursor before the report.
@@ -52,6 +54,7 @@ impl Pass {
 
 /// It outlasts a session, so that a flaky link does not make the depot read the same outage again and again.
 pub(super) struct Payer {
+    owes_readily: bool,
     pace: Pace,
     /// With the debt that it began for.
     pass: Option<(Pass, Debt)>,
@@ -84,7 +87,7 @@ pub(super) fn gap_since(log: &dyn Log, outage: Outage) -> Option<Gap> {
 
 impl Payer {
     pub fn new(pace: Pace) -> Payer {
-        Payer { pace, pass: None, failed_at: None, due_at: None }
+        Payer { owes_readily: false, pace, pass: None, failed_at: None, due_at: None }
     }
 
     pub fn abandon(&mut self) {
@@ -119,7 +122,7 @@ impl Payer {
     /// For the session's next report.
     pub fn payment(&mut self, log: &dyn Log, session: &Session) -> io::Result<Payment> {
         let Cursor { debt, time, .. } = session.cursor;
-        let mut payment = Payment { debt, ..Payment::default() };
+        let mut payment = Payment { owes_readily: self.owes_readily, debt, ..Payment::default() };
         if debt == Debt::NONE {
             return Ok(payment);
         }
@@ -228,6 +231,15 @@ impl Payment {
 }
 
 impl<L: Log> Depot<L> {
+    // Off, since a debt costs more than a short catch-up does, and the contract allows none for one. The simulator turns it on, to put debts
+    // among all its other faults. See journal/owed-history.md.
+    /// Has it owe whatever it has missed in two beats.
+    #[must_use]
+    pub fn owing_readily(mut self, is_on: bool) -> Self {
+        self.payer.owes_readily = is_on;
+        self
+    }
+
     pub(super) fn read_debt_if_due(&mut self, mono: Mono) -> io::Result<()> {
         let (payer, Some(session)) = (&mut self.payer, &self.session) else { return Ok(()) };
         if session.cursor.debt.last().is_none() {

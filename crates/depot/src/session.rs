@@ -98,8 +98,8 @@ pub(super) struct Session {
     resets: Resets,
     trickle: Trickle,
     pub has_reported: bool,
-    /// Some report has gone all the way to its present.
-    has_caught_up: bool,
+    /// The next report may end an outage: it is the first, or the last was such a one and had to stop short.
+    is_returning: bool,
     /// It is catching up or cannot seal its log, so it would be no more current at another hub.
     pub is_held_up: bool,
     pub drill_down: DrillDown,
@@ -159,7 +159,7 @@ impl Session {
             staged_through: welcome.staged_through.filter(|&time| time > cursor.time),
             trickle: Trickle::default(),
             has_reported: false,
-            has_caught_up: false,
+            is_returning: true,
             is_held_up: welcome.is_staging,
             drill_down: DrillDown::default(),
             numbering,
@@ -429,9 +429,10 @@ impl Session {
         self.evaluator.forget_cut_runs(log, old.fleet);
         let unmoved = patience.may_wait().then(|| (self.evaluator.clone(), self.staged_through));
         // A step that ends at the present would begin anew on each link, so not after one has dropped in the middle of it.
-        let may_leap = !self.has_caught_up && self.received.is_none();
-        let deferral =
-            may_leap.then(|| Deferral::of((&layout, self.tuning), &self.evaluator, old, to.min(limit))).flatten();
+        let may_leap = self.is_returning && self.received.is_none();
+        let deferral = may_leap
+            .then(|| Deferral::of((&layout, self.tuning, payment.owes_readily), &self.evaluator, old, to.min(limit)))
+            .flatten();
         let has_leapt = deferral.is_some();
         let mut step = match has_leapt {
             true => self.leap(log, to.min(limit), head_start)?,
@@ -558,7 +559,7 @@ impl Session {
             || (is_again && report.entries.len() + report.excursions.len() > MOST_OLD)
             || ((is_last_step || was_ahead || has_leapt) && report.entries.len() + report.excursions.len() > MOST_LATE);
         report.behind = time < to || self.is_backlog;
-        self.has_caught_up |= time >= to;
+        self.is_returning = has_leapt && time < to;
         (self.untaken, self.has_offered) = (report.behind.then_some(time), report.offer.is_some());
         (self.hold, self.is_held_up, self.has_reported) = (report.behind, report.behind, true);
         if !report.behind {

@@ -172,7 +172,7 @@ impl DebtPacer {
         waiting.sort_by(|a, b| b.cmp(a));
         let mut front = waiting[0].0;
         if let Some(last) = self.round.take() {
-            self.scale_stride(aim, last.rows.len().clamp(aim / 2, 4 * aim));
+            self.scale_stride(aim, last.rows.len().clamp(aim / 4, 4 * aim));
             // A stride that suits a few stragglers is too long for the crowd that they have caught up with.
             let members = waiting.partition_point(|it| it.0 > front - self.stride);
             if members > 2 * last.members {

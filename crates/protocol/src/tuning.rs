@@ -27,11 +27,6 @@ pub struct Tuning {
     pub lend_percent: u64,
     /// How much of its log a depot sends to the archive at a time. Promise 8 allows for up to a minute.
     pub archive_every: Duration,
-    // Off, since a debt costs more than a short catch-up does, and the contract allows none for one. It puts debts among all the simulator's
-    // other faults, so turn it on there after changing them. See journal/owed-history.md.
-    /// A depot owes whatever it has missed in a few seconds.
-    #[serde(default)]
-    pub owes_readily: bool,
 }
 
 /// How allowance is divided. The first two use none, and are there to be compared with.
@@ -57,7 +52,6 @@ impl Default for Tuning {
             split: Split::Adaptive,
             lend_percent: 0,
             archive_every: ARCHIVE_EVERY,
-            owes_readily: false,
         }
     }
 }
@@ -70,7 +64,7 @@ const BEATS: RangeInclusive<Millis> = 500..=4000;
 const HEARTBEATS: RangeInclusive<i64> = 1..=4;
 const SETTINGS: &str = "beat=500..4000 (ms), pulse=1..4 (beats), limit=0.1..100 (percent of raw), \
                         predict=true|false, split=everything|exact|even|adaptive, lend=0..100 (percent), \
-                        archive=1..60 (s), owe=true|false";
+                        archive=1..60 (s)";
 
 impl Tuning {
     /// Applies one `key=value`.
@@ -84,7 +78,6 @@ impl Tuning {
                 ("pulse", value) => self.beats_per_heartbeat = within(value, *HEARTBEATS.start(), *HEARTBEATS.end())?,
                 ("limit", value) => self.limit_ppm = (within(value, 0.1, 100.0)? * 10_000.0_f64) as u64,
                 ("predict", value) => self.predict = value.parse().ok()?,
-                ("owe", value) => self.owes_readily = value.parse().ok()?,
                 ("lend", value) => self.lend_percent = within(value, 0, 100)?,
                 ("archive", value) => {
                     self.archive_every = Duration::from_secs(within(value, 1, ARCHIVE_EVERY.as_millis() / 1000)?)

@@ -143,6 +143,9 @@ pub struct Args {
     /// Run only a world in which a depot's disks and its hubs' copies are lost together, for each seed.
     #[arg(long)]
     pub only_holes: bool,
+    /// Have every seed owe what it misses in two beats, as one in four does.
+    #[arg(long)]
+    pub owe: bool,
     /// Fix a protocol setting that seeds would otherwise draw.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
@@ -181,6 +184,7 @@ pub fn run(args: Args) -> Result<bool> {
     let outcome = pool.install(|| outcomes.reduce(Outcome::default, Outcome::and));
 
     let tuning: String = args.tune.iter().map(|setting| format!(" --tune {setting}")).collect();
+    let tuning = tuning + if args.owe { " --owe" } else { "" };
     let mut kinds: BTreeMap<&str, Vec<u64>> = BTreeMap::new();
     for Failure { seed, violation, .. } in &outcome.violations {
         let seeds = kinds.entry(&violation.kind).or_default();
@@ -229,7 +233,7 @@ impl Outcome {
 
     fn less_expected(mut self, args: &Args, expected: &Expected, seed: u64) -> Outcome {
         // Other settings make another world of a seed.
-        if args.tune.is_empty() && args.forbid.is_empty() && args.has_every_world() {
+        if args.tune.is_empty() && !args.owe && args.forbid.is_empty() && args.has_every_world() {
             for kind in expected.set_aside(&expected::seed_name(seed), &mut self.violations) {
                 *self.expected_failures.entry(kind).or_default() += 1;
             }
@@ -251,6 +255,7 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
         rebuilt_at_rest: seed.is_multiple_of(7).then_some(seed as usize / 7 % 2),
         ..Plan::random(seed).with_copy().with_rules().with_staff().with_archive().with_hub_disks().with_disorder()
     };
+    plan.owes_readily |= args.owe;
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
     let with_holes = args.only_holes.then(|| plan.with_holes());
     let others =

@@ -57,6 +57,9 @@ pub struct Plan {
     pub commit_delay: Millis,
     pub retention: Millis,
     pub look_back: Pace,
+    /// Whether a gap of two beats makes a debt.
+    #[serde(default)]
+    pub owes_readily: bool,
     pub has_archive: bool,
     pub true_clocks: bool,
     pub unruly_sensors: bool,
@@ -102,6 +105,7 @@ impl Plan {
             commit_delay: 10,
             retention: DAY,
             look_back: Pace::default(),
+            owes_readily: false,
             has_archive: false,
             true_clocks: true,
             unruly_sensors: false,
@@ -135,7 +139,6 @@ impl Plan {
             predict: rng.u32(0..4) > 0,
             split: if seed % 4 == 3 { Split::Even } else { Split::Adaptive },
             lend_percent: pick(rng, &[0, 25, 25, 50]),
-            owes_readily: seed / 8 % 4 == 1,
             ..Tuning::default()
         };
         rng.u64(..); // A setting that is gone drew this. Seeds named in tests and the journal keep their worlds.
@@ -159,6 +162,7 @@ impl Plan {
             commit_delay: pick(rng, &[1, 10, 10, 60, 300]),
             retention: pick(rng, &[0, 20_000, 400 * DAY]),
             look_back: Pace::default(),
+            owes_readily: seed / 8 % 4 == 1,
             has_archive: false,
             true_clocks: rng.u32(0..3) > 0,
             unruly_sensors: rng.bool(),
@@ -339,6 +343,9 @@ impl fmt::Display for Plan {
         }
         writeln!(f, "{:?}\n{:?}", self.tuning, self.weather)?;
         writeln!(f, "true clocks: {true_clocks}, commits within {commit_delay} ms, logs kept for {retention} ms")?;
+        if self.owes_readily {
+            writeln!(f, "a gap of two beats makes a debt")?;
+        }
         self.vault.iter().try_for_each(|delay| writeln!(f, "a vault answers within {delay} ms"))?;
         writeln!(f, "archive: {}, unruly sensors: {}", self.has_archive, self.unruly_sensors)?;
         self.questions.iter().try_for_each(|(name, it)| writeln!(f, "{name} = {:?}", self.query_text(name, it)))?;

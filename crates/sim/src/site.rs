@@ -45,6 +45,7 @@ pub struct Site {
     pub hubs: Vec<usize>,
     retention: Millis,
     pub look_back: Pace,
+    owes_readily: bool,
     pub boot: u64,
     pub warm_at: Instant,
     pub wake_at: Instant,
@@ -89,6 +90,7 @@ impl Site {
             hubs,
             retention: plan.retention,
             look_back: plan.look_back,
+            owes_readily: plan.owes_readily,
             boot: 0,
             warm_at: 0,
             wake_at: NEVER,
@@ -122,8 +124,9 @@ impl Site {
             longest_for: LONGEST_FOR,
             look_back: self.look_back,
         };
-        let mut depot =
-            Depot::new(config, std::mem::take(&mut self.idle_disk), self.clock.now(at))?.with_notary(self.key.clone());
+        let mut depot = Depot::new(config, std::mem::take(&mut self.idle_disk), self.clock.now(at))?
+            .owing_readily(self.owes_readily)
+            .with_notary(self.key.clone());
         // A cut of power is only noticed once the process has taken a step.
         let may_write = depot.log().fails_in_write.is_none();
         self.witness.take_if(|&mut time| may_write && depot.hear_witness(self.clock.now(at), time).is_ok());

@@ -200,7 +200,7 @@ fn check_rest(world: &mut World) -> Result<()> {
         ensure!(source.hub == source.home, "a depot has not gone home: {source:?}");
         ensure!(!source.looking_back, "it never ends looking back: {source:?}");
         // Owed log that is lost is a hole.
-        let has_lost_it = source.hole.is_some() || source.broke_at > source.owed.map(|it| it.0);
+        let has_lost_it = source.hole.map(|it| it.1).max(source.broke_at) > source.owed.map(|it| it.0);
         ensure!(source.owed.is_none() || has_lost_it, "it never pays what it owes: {source:?}");
     }
     world.check_survivors_count()?;

@@ -126,6 +126,9 @@ pub enum Dice {
     HubDisks,
 }
 
+/// By then after the warm-up, even the slowest sensors have read. Their first readings would pass for a part of an outage's cost.
+pub const FIRST_READINGS: Ms = 90_000;
+
 impl Plan {
     pub fn validate(&self) -> Result<()> {
         use {Scenario::*, Variant::*};
@@ -149,6 +152,10 @@ impl Plan {
         let default = match self.scenario {
             Scenario::Chaos => 1800,
             Scenario::Nation => (ROUND / 1000) as u32,
+            // What is owed is to be paid within half an hour.
+            Scenario::Storm if self.variant == Some(Variant::Long) => {
+                (FIRST_READINGS / 1000) as u32 + self.storm_seconds + 100 + self.storm_seconds.min(1800)
+            }
             Scenario::Storm if self.variant != Some(Variant::History) => self.storm_seconds + 100,
             Scenario::Flood if self.variant.is_some() => 420,
             _ => 300,

@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::cascade;
-use super::plan::{Dice, Plan, Scenario, Variant};
+use super::plan::{Dice, FIRST_READINGS, Plan, Scenario, Variant};
 use tiertrack_check::Ms;
 use tiertrack_check::faults::Fault;
 use tiertrack_check::fleet::Fleet;
@@ -161,7 +161,7 @@ impl Planner<'_> {
         }
         if self.plan.variant == Some(Variant::Long) {
             let depots = (0..self.fleet.depots.len()).step_by(3);
-            return depots.for_each(|depot| self.add(Target::Depot(depot), Fault::Cut, first, length));
+            return depots.for_each(|depot| self.add(Target::Depot(depot), Fault::Cut, first + FIRST_READINGS, length));
         }
         for (&hub, place) in hubs.iter().take((hubs.len() / 10).clamp(1, 3)).zip(0..) {
             let from = first + place * 20_000 + self.rng.random_range(0..4000);

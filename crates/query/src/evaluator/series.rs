@@ -177,7 +177,9 @@ pub(super) fn replay_numbered(
             .replay_all(after, to, &mut |at, readings, records| visit(at, Joined { readings, earlier: &[] }, records));
     }
     let mut earlier = Vec::new();
-    let (mut last, mut joined) = (if relabels.is_empty() { Vec::new() } else { last()? }, Vec::new());
+    // Nothing from before the floor is a `previous`, and at a break the log has no tip.
+    let (mut last, mut joined) =
+        (if relabels.is_empty() || after <= floor.logged_at { Vec::new() } else { last()? }, Vec::new());
     log.replay_all(after.max(floor.logged_at).min(to), to, &mut |logged_at, batch, records| {
         joined.clear();
         earlier.clear();
