@@ -44,6 +44,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Depots that report every few minutes](quiet-depots.md)
 - [Harsh chaos asks for half as much again as the limit](harsh-chaos.md)
 - [Rations, and a surplus](rations.md)
+- [One spacing for all hubs, and a share for bulk work](spacing.md)
 
 **Queries**
 - [The root compiles queries](who-compiles.md)

@@ -1,6 +1,6 @@
 # Harsh chaos asks for half as much again as the limit
 
-**Status.** It stands.
+**Status.** [The spacing](spacing.md) has since taken away most of that demand.
 
 **Problem.** [A harsh run](rations.md#a-harsh-run-on-the-finished-budget) at 4 hubs waived 93% of its time, where an earlier one had waived 67%. It had 1,021 violations and a minute of 2.06%.
 We suspected the new budget. But with the limit lifted, the same seed asks for 155% of it on average and 220% in its worst minute. That was 105% and 160% before quiet depots,

@@ -1,6 +1,6 @@
 # Rations, and a surplus
 
-**Status.** It stands.
+**Status.** It stands, but rations now go by need, and reports are [spaced](spacing.md) before they run short.
 
 **Problem.** [One budget](one-budget.md) served hubs in order of asking, and kept nothing back. A burst spent the minute, and
 every hub's reports then waited for it to expire. Five rules softened that: spacing, borrowing, overtaking, promised grants and a cap on credit in hand.

@@ -36,7 +36,7 @@ const QUEUE_SOUGHT: Millis = 86_400_000;
 pub(super) struct Relay {
     /// On their way up, each with when it came and whom it is from.
     waiting: VecDeque<(Mono, DepotId, Relayed)>,
-    /// When the last message went up, and when the next may.
+    /// When the last message that was no reply went up, and when the next may.
     sent_at: Mono,
     next_at: Mono,
     /// And the next parcel, if the budget has nothing to spare. A reply does not wait for this, since its question has.
@@ -197,12 +197,12 @@ impl Hub {
         self.finish_lookups();
         let (clock, has_spare) = (self.clock, self.has_spare_budget());
         while self.relay.waiting.pop_front_if(|it| clock - it.0 > RELAY_TIMEOUT).is_some() {}
-        // A hub that is short of credit would otherwise spend each grant on these, and never report.
+        // A hub that is short of credit would otherwise spend each grant on parcels and notes, and never report.
         let is_its_turn = !self.schedule.is_throttled(clock) || self.schedule.has_reported_since(self.relay.sent_at);
-        let may_send = clock >= self.relay.next_at && self.uplink.is_free() && is_its_turn;
+        let may_send = clock >= self.relay.next_at && self.uplink.is_free();
         let room_from = |next_at: Mono, small: usize| match has_spare {
             true => Parcel::MOST_BYTES,
-            false if clock >= next_at => small,
+            false if clock >= next_at && is_its_turn => small,
             false => 0,
         };
         let for_parcels = room_from(self.relay.next_trickle_at, Parcel::SMALL_BYTES);
@@ -227,10 +227,10 @@ impl Hub {
         }
         if !messages.is_empty() {
             let notes = messages.iter().filter(|it| it.1.is_note()).count();
-            let has_others = notes < messages.len();
+            let (has_others, has_question) = (notes < messages.len(), messages.iter().any(|it| !it.1.is_reply()));
             let cost = self.uplink.send(&HubToRoot::Relayed(messages), &mut self.out);
             let paid_at = |per_minute: u64| clock + Duration::from_millis((cost * 60_000 / per_minute.max(1)) as i64);
-            self.relay.sent_at = clock;
+            self.relay.sent_at = if has_question { clock } else { self.relay.sent_at };
             self.relay.next_at = paid_at(SHARES * self.share).max(clock + WIRED_LOSS / 4);
             if has_others && for_parcels == Parcel::SMALL_BYTES {
                 self.relay.next_trickle_at = paid_at(self.share / TRICKLE);

@@ -18,11 +18,16 @@ use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::MINUTE;
 
 const LEAST_PERCENT: u64 = 5;
+/// A piece also costs its ask and two acknowledgements, so it may overdraw the pool by what that earns in this time.
+const PIECE_EVERY: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(super) struct Bulk {
     /// The last grant may have overdrawn it.
     pool: i64,
+    /// The bytes a second that it is filling at.
+    rate: u64,
     granted: Minute,
     /// What each hub that is waiting has asked for.
     asks: BTreeMap<HubId, u64>,
@@ -69,6 +74,7 @@ impl Budget {
         let shortest = if self.is_nearly_empty(now, limit) { MINUTE } else { SHORT_WINDOW };
         let rate =
             free_rate(MINUTE).min(free_rate(shortest)).min(headroom).max(limit.bytes_per_s * LEAST_PERCENT / 100);
+        self.bulk.rate = rate;
         let most = (headroom / 2).max(over(limit.beat, rate));
         let is_unused = self.bulk.pool >= 0 && self.bulk.granted.within(now, MINUTE, Counted) == 0;
         let earned = if is_unused { most } else { over(elapsed, rate).max(1) };
@@ -77,13 +83,17 @@ impl Budget {
 
     /// A root that `is_behind` gives the least pieces.
     pub(super) fn grant_bulk(&mut self, now: Mono, limit: Limit, is_behind: bool, round: &mut Round) {
-        let (bulk, [least, _]) = (&mut self.bulk, bulk_pieces(limit.told_share()));
-        let plenty = if is_behind { 0 } else { round.surplus.min(bulk.pool.max(0) as u64) };
-        let piece = least.max(plenty / bulk.asks.len().max(1) as u64);
-        while let Some((hub, asked)) = bulk.next(piece) {
+        let (bulk, [least, whole]) = (&mut self.bulk, bulk_pieces(limit.told_share()));
+        let its_part = bulk.pool.max(0) as u64 / bulk.asks.len().max(1) as u64;
+        let plenty = if is_behind { 0 } else { its_part.max(over(PIECE_EVERY, bulk.rate).min(whole)) };
+        while let Some((hub, asked)) = bulk.next(least.max(plenty)) {
+            let piece = least.max(plenty.min(round.surplus));
             let account = self.accounts.get_mut(&hub).expect("a hub asks on its active link");
             let credit = account.credit.as_mut().expect("an ask ends with its link");
-            let Some(bytes) = round.grant(hub, credit, asked.min(least), asked.min(piece)) else { break };
+            let Some(bytes) = round.grant(hub, credit, asked.min(least), asked.min(piece)) else {
+                // Reports take what a full minute frees a few bytes at a time, so there would never be room for a piece.
+                return round.close();
+            };
             let cost = bytes + ip_bytes(4) + ACK_BYTES;
             account.bulk += bytes;
             bulk.asks.remove(&hub);

@@ -1,4 +1,4 @@
-//! Who is granted what: rations are drawn first, and then the surplus is shared out.
+//! Who is granted what: handshakes and bulk come first, then rations, and then the surplus is shared out.
 
 use std::collections::BTreeSet;
 
@@ -65,6 +65,11 @@ pub(super) struct Round {
 }
 
 impl Round {
+    /// Keeps what is left for the next round.
+    pub fn close(&mut self) {
+        (self.room, self.surplus) = (0, 0);
+    }
+
     /// Grants up to `most`, unless there is no room for `least`. A grant also costs its acknowledgement, and the header of one
     /// more packet if a message has to go in parts.
     pub fn grant(&mut self, hub: HubId, credit: &mut Credit, least: u64, most: u64) -> Option<u64> {
@@ -160,9 +165,12 @@ impl Budget {
             if !can_wait && (!follows_a_restore || round.surplus > limit.kept_for_dials(account.dial_debt)) {
                 account.repay(*hub, account.dial_debt, limit, &mut round);
             }
-            account.draw_ration(*hub, limit, &mut round);
+            account.draw_dues(*hub, limit, &mut round);
         }
         self.grant_bulk(now, limit, is_behind, &mut round);
+        for (_, hub) in &queue {
+            self.accounts.entry(*hub).and_modify(|account| account.draw_ration(*hub, limit, &mut round));
+        }
         for (_, hub) in &queue {
             let Some(Account { credit: Some(credit), ration, saved, waiting_since, refused_at, .. }) =
                 self.accounts.get_mut(hub)
@@ -234,13 +242,18 @@ impl Account {
         }
     }
 
-    fn draw_ration(&mut self, hub: HubId, limit: Limit, round: &mut Round) {
+    /// What goes ahead of all else.
+    fn draw_dues(&mut self, hub: HubId, limit: Limit, round: &mut Round) {
         // A hub that loses its root must be able to afford the next.
         if self.dial_debt > DIAL_BURST_BYTES / 2 {
             self.repay(hub, self.dial_debt - HANDSHAKE_BYTES, limit, round);
         }
         let Some(credit) = &mut self.credit else { return };
         self.owed -= round.grant(hub, credit, 1, self.owed).unwrap_or(0);
+    }
+
+    fn draw_ration(&mut self, hub: HubId, limit: Limit, round: &mut Round) {
+        let Some(credit) = &mut self.credit else { return };
         let needed = need(credit).min((limit.share() / LARGEST_PART).max(over(limit.fresh_spacing(), self.ration)));
         if needed > 0 && needed + ACK_BYTES <= self.saved && round.grant(hub, credit, needed, needed).is_some() {
             self.saved -= needed + ACK_BYTES;

@@ -230,6 +230,17 @@ fn bulk_has_its_least_share_under_any_load_and_a_hub_gains_nothing_by_asking_for
     assert!(fleet.percents().all(|percent| percent <= 87));
 }
 
+/// Acknowledgements, which need no credit, leave the small reports a little less than they need.
+#[test]
+fn bulk_is_not_starved_by_reports_that_take_each_byte_as_it_is_freed() {
+    let mut fleet = Fleet::new(LIMIT, &[90; 4]);
+    for second in 1..400 {
+        fleet.budget.charge(at(second - 1), LIMIT.part(76, ANSWER) as i64);
+        fleet.run_until(second).bulk[0].0 = if second < 100 { 0 } else { 3000 };
+    }
+    assert!(fleet.bulk[0].1 > LIMIT.part(3, 5 * MINUTE), "{:?}", fleet.bulk);
+}
+
 #[test]
 fn a_hub_that_stops_in_the_middle_of_a_large_message_holds_little_and_can_be_judged_silent() {
     let mut fleet = Fleet::new(LIMIT, &[90; 4]);
