@@ -26,12 +26,20 @@ Recovery is by sources, to the second, and of each fault's slowest depot.
 | Changes of allowance share packets; rations of at most 80% | 6.9% | 1.3% | 2.8; 17 s | 72% |
 | ... on seed 7101 | 10% | 1.0% | 2.5; 18 s | 72% |
 
-The third row's four changes were not run apart, since a run takes 13 core-minutes. The next section has two of them alone.
+The third row's four changes were not run apart, since a run takes 13 core-minutes.
 Changes of allowance were the surprise: each adoption sent an urgent one to most hubs, and acknowledging those took 3.5% of the limit. A first excursion's own report costs 2 points.
 
 ## Why credit did not reach hubs
 
-NATIONAL
+The national run kept no record of the budget, so this is by reading, and by printing the budget at each tick of a rehearsal.
+
+- **Credit in hand counted twice.** The surplus left room for a minute of rations, and for all unspent credit besides. A hub is given six reports ahead, and a late report is larger, so throttling
+  raised both. At 120 kB/s and reports 4 s apart they come to 9.1 and 2.9 MB, of a minute's 11.4. With no surplus, nothing but rations was paid, and that kept reports late.
+- **Rations were added up by need, and paid out by size.** A hub with a few warehouses had less than it needed, while room was kept for what small hubs did not use.
+- **A ration paid for at most 29 kB at once,** which is less than one late report of the largest hub.
+
+Credit is now given by time, and only one report ahead of the two in hand if reports are large. In a model of 100 hubs of 10 to 3,000 depots, with uneven and noisy reports and a burst at every hub,
+none waits while reports at every beat would take 30 to 100% of the limit (`no_hub_of_an_uneven_fleet_waits_while_a_quarter_of_the_limit_is_unused`).
 
 ## What stands in the way
 
