@@ -53,6 +53,13 @@ impl Owed {
         Owed { filling, entries: Spans::new(), granted, is_ready: true, backing: Backing::None }
     }
 
+    /// A grant comes just after a report. Unless a portion is waiting, one is made for the very next, if the depot `is_current`.
+    pub fn hear(&mut self, granted: Filled, is_current: bool) {
+        let is_idle = is_current && self.entries.is_empty() && matches!(self.backing, Backing::None);
+        self.is_ready &= !(is_idle && granted > self.granted);
+        self.granted = granted;
+    }
+
     /// What a hub that asks for totals is to get, if not those of a report.
     pub fn offered(&self) -> Option<&(Evaluator, Cursor)> {
         if let Backing::Offered(totals) = &self.backing { Some(totals) } else { None }

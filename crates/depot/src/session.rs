@@ -179,7 +179,8 @@ impl Session {
 
     pub fn on_heartbeat(&mut self, mono: Mono, heartbeat: HubHeartbeat) {
         self.hub.hear(heartbeat.clock, mono);
-        (self.owed.granted, self.confirmed) = (heartbeat.may_fill, self.confirmed.max(heartbeat.confirmed));
+        self.confirmed = self.confirmed.max(heartbeat.confirmed);
+        self.owed.hear(heartbeat.may_fill, self.is_current());
         self.may_pay = heartbeat.may_pay;
         // A heartbeat that crossed with the report knows nothing of it.
         self.hold = heartbeat.hold || self.untaken.is_some();
