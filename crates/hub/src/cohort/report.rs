@@ -118,7 +118,8 @@ impl Hub {
         let is_back =
             |member: &Member| member.is_adopted() && self.holds_up_archive(member.acknowledged(), member.cursor().time);
         // One whose backlog is being staged waits for the pieces, and each of those is acknowledged at once.
-        let awaits_this = |member: &Member| member.must_hold() && !member.is_staging();
+        let awaits_this =
+            |member: &Member| !member.is_staging() && (member.must_hold() || member.is_behind() || is_back(member));
         let has_news = !members.is_empty()
             || !changes.is_empty()
             || !parked.is_empty()
@@ -136,7 +137,7 @@ impl Hub {
             excursions: Vec::new(),
             parked,
             grant: allowances.honoured(),
-            ack_now: self.members.values().any(|member| awaits_this(member) || member.is_behind() || is_back(member)),
+            ack_now: self.members.values().any(awaits_this),
         })
     }
 

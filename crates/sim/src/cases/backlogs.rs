@@ -454,7 +454,7 @@ fn an_excursion_behind_a_backlog_is_heard_of() {
     assert_eq!((unlisted(&world), world.shown.0.sources[0].readings), (1, 0), "the root has not heard");
     deliver(&mut world, 1, 8 * 1999 + 2, |_, _| {});
     world.run_for(1000).unwrap();
-    assert_eq!((unlisted(&world), world.control.state.excursions().unacknowledged()), (0, 1));
+    assert_eq!((unlisted(&world), super::fixtures::excursion_starts(&world).len()), (0, 1));
 }
 
 /// The hub has no credit left after any report.
