@@ -318,6 +318,8 @@ pub(crate) enum Mail {
     Acknowledge {
         applied: (u64, u64),
         now: bool,
+        /// The hub is to hear as soon as there is budget to spare. A backlog's pieces wait for bulk instead.
+        awaits_spare: bool,
     },
     Credit(Grant),
     /// The hub has so many blocks of the history, and is to be sent the rest as it grows. With `None` it is to be left with its own.

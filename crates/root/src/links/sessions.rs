@@ -334,8 +334,8 @@ impl Sessions {
             let Some(link) = self.links.get_mut(&conn) else { continue };
             match mail {
                 Mail::Close => self.hang_up(now, conn),
-                Mail::Acknowledge { applied, now: is_awaited } => {
-                    (link.applied, link.awaits_spare) = (applied, link.awaits_spare || is_awaited);
+                Mail::Acknowledge { applied, now: is_awaited, awaits_spare } => {
+                    (link.applied, link.awaits_spare) = (applied, link.awaits_spare || awaits_spare);
                     due.extend(is_awaited.then_some(conn));
                 }
                 Mail::History(kept) => {

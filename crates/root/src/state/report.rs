@@ -79,6 +79,7 @@ impl State {
         for (key, old, new) in moves {
             self.part_moved(key, old, new);
         }
+        let is_a_piece = matches!(report.staging, Staging::Keep(..));
         self.take_entries(id, &mut report);
         for member in &report.members {
             let has_moved = member.cursor != self.cursor(member.depot);
@@ -117,9 +118,9 @@ impl State {
         }
         self.cohort(id).grants.honour(report.grant);
 
-        self.applied
-            .mail
-            .push((link, Mail::Acknowledge { applied: (report.generation, report.seq), now: report.ack_now }));
+        let (applied, now) = ((report.generation, report.seq), report.ack_now);
+        let awaits_spare = now && !is_a_piece;
+        self.applied.mail.push((link, Mail::Acknowledge { applied, now, awaits_spare }));
         if !report.parked.is_empty() {
             let parked = report.parked.iter().map(|it| it.0).collect();
             for (depot, spans) in report.parked {
