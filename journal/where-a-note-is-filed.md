@@ -64,3 +64,6 @@ A holder also had 45 s to come within reach, where the contract gives 30. It now
 | 8201096: a row's coverage moved backward | A revived depot was brought back into the fleet. Its rows then no longer counted it as revived, and gave up what they had claimed | What was kept at a retired depot's revival holds whatever comes later. Tracing it showed that the claim was false for a window with covered readings, which a query with a past may have. Those windows claim nothing |
 | 8200783: an excursion is explained for too long | The roots had no time, so a rebuilt depot's cursor was never dated. All that its log then moved on passed for a lead, which is taken off a run's length. So a defrost never ended, and a warm unit did not page | Roots that have no time take no lead off. A log that has truly leapt may then page early |
 | 8200982: a true run is listed twice | As 7400243, with a retirement for the relabel | The same |
+| 9310050: an excursion begins wrongly | A break came while a new rule was looking back. Its run kept the start of the preview, and nothing said so. The judge of readings in order had excused that in silence | The break gives up the day before that rule, so the source shows `unread`. Both judges excuse it only then |
+| 7100143: a note is nowhere at the roots | It was written just after its depot had heard of a move, on a run that was still shown there. The roots refused it for good, lest a former owner hush the new one's page | It goes to the audit log if its run began before the depot heard. It still stops no page. Its plan had stopped failing, so the test is a unit's |
+| 1295: an excursion's extremes are wrong | As 9000595, on a clone that had fetched only the end of the log. Its debt was chance | The same |

@@ -48,7 +48,7 @@ struct Run {
     has_stood: Option<bool>,
     /// Likewise, whether nothing had ended it when the rule began.
     has_outlasted_since: Option<bool>,
-    /// A break came before its depot had looked back, so it stays as it was listed then, if it was.
+    /// A break came before its depot had looked back, so it stays as it was listed then, if it was. Its source must say so.
     was_previewed: bool,
     /// It was over before its rule began, though after the coverage of that time.
     is_optional: bool,
@@ -74,6 +74,8 @@ struct Trail {
     was_left_out: bool,
     /// The depot has heard of the rule, and says that it is still looking back. Its runs are listed when it has.
     is_looking_back: bool,
+    /// The log time of the last break that came before it had.
+    broke_in_look_back: Option<Time>,
     /// What its cursor says that it has read without a part of its log.
     unread: UnreadRuns,
     /// The times of the runs that it owes after an outage, and of those that it has given up with its log.

@@ -198,7 +198,8 @@ impl State {
         self.take_last_report(id);
         let (old, is_retired) = (self.cursor(id), self.is_to_be_let_go(id));
         let per_depot = self.depots[id as usize].reported.per_depot.iter().map(|(key, _)| (key, None)).collect();
-        let new = if is_retired { old } else { self.depots[id as usize].losses.after_break(old) };
+        let new =
+            if is_retired { old } else { self.depots[id as usize].losses.after_break(self.without_look_back(id)) };
         self.move_depot(id, new, &per_depot);
         self.cut_excursions(id, old.time, is_retired);
         let depot = &mut self.depots[id as usize];

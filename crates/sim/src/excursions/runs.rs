@@ -90,7 +90,9 @@ impl Ruling {
             let (broke_at, _) = truth.breaks[truth.breaks.len() - 1];
             cut_all(&mut trail, broke_at);
             if trail.is_looking_back {
-                trail.ended.iter_mut().for_each(|run| run.was_previewed = true);
+                let is_shown = cursor.unread.given_up.is_some();
+                trail.ended.iter_mut().for_each(|run| run.was_previewed = is_shown);
+                trail.broke_in_look_back = Some(broke_at);
             }
             let gone = truth.facts.partition_point(|fact| fact.logged.logged_at <= broke_at);
             let unseen = &truth.facts[std::mem::replace(&mut trail.facts, gone).min(gone)..gone];

@@ -104,7 +104,8 @@ impl Ruling {
         let over_at = |sensor: &Sensor| sensor.retired_in.and_then(|_| self.retired_before_it_began(sensor, truth));
         let sensors = entry.sensors.iter().enumerate();
         let over_at = BTreeMap::from_iter(sensors.map(|(no, sensor)| (entry.first_of_stay(no), over_at(sensor))));
-        let gone_to = self.unread_to(depot, scene).max(self.owed_to(depot, scene));
+        let gone_to =
+            self.unread_to(depot, scene).max(self.owed_to(depot, scene)).max(self.trails[depot].broke_in_look_back);
         let unread = gone_to.zip(self.trails[depot].unread.times()).map(|(to, shown)| Unread { to, shown });
         let trail = &mut self.trails[depot];
         trail.listings.resize_with(truth.stays.len(), Default::default);

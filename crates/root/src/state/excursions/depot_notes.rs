@@ -199,9 +199,10 @@ impl State {
             return Outcome::Taken;
         }
         let has_room = self.has_room_for_unmatched(depot, note);
-        let was_there = |place| {
-            self.excursions.retired_at.get(place).is_none_or(|&at| at >= note.acknowledgement.at - CLOCK_TOLERANCE)
-        };
+        // A depot shows a run for a while after it has heard that the sensor has left. A note from then stops no page, but must be on record.
+        let since =
+            if self.is_as_release_0_5() { note.acknowledgement.at } else { note.from.min(note.acknowledgement.at) };
+        let was_there = |place| self.excursions.retired_at.get(place).is_none_or(|&at| at >= since - CLOCK_TOLERANCE);
         let places = self.catalog.places_of([&*note.sensor]);
         let has_had_it = places.iter().any(|place| place.0 == depot && was_there(place));
         if !(is_recalled || has_room && has_had_it && self.enter_depot_note(depot, note, 2)) {

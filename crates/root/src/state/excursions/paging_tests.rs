@@ -425,10 +425,13 @@ fn a_note_follows_a_moved_sensor_if_its_old_depot_took_it_before_hearing_of_the_
     change(&mut state, 10, Change::ApplyFleet(moved.into()));
     report(&mut state, 1, 25, &[event(25, Stage::Confirmed(at(20)))]);
     report(&mut state, 0, 50, &[]);
-    let outcomes =
-        [30, 70].map(|written| state.take_depot_note(0, &DepotNote { listed_to: 0, ..depot_note(20, written) }));
-    assert_eq!(outcomes, [Outcome::Taken, Outcome::Unknown]);
-    assert_eq!(state.excursions.unacknowledged(), 0);
+    let outcomes = [(20, 30), (20, 70), (65, 80)]
+        .map(|(start, written)| state.take_depot_note(0, &DepotNote { listed_to: 0, ..depot_note(start, written) }));
+    assert_eq!(outcomes, [Outcome::Taken, Outcome::Taken, Outcome::Unknown]);
+    report(&mut state, 1, 90, &[event(90, Stage::Continuing)]);
+    assert_eq!((state.excursions.unacknowledged(), noted(&state)), (0, vec![at(20)]));
+    let unlisted = state.audit().filter(|it| it.what.contains("not listed")).map(|it| it.what.ends_with(": 70"));
+    assert_eq!(Vec::from_iter(unlisted), [true], "one from after that is only on record");
 }
 
 #[test]
