@@ -11,7 +11,7 @@ A request takes back only a depot that has been let go already, and a hub names 
 [A review](../runs/review-of-the-last-mends.md) read that in the code, and could not show it, so that guard has no test.
 
 **Tried first.** Any link renewed the 15 s. That cured both plans, but changed the course of runs that had no such race. The fixed plan of 3000685 then lacked an excursion as its depot was brought back, which was not traced.
-That plan lacks one under another timing without either change, so [its bug may not be all cured](../../docs/known-issues/wrong/some-seeds-misstate-for-causes-that-have-not-been-traced.md).
+That plan lacks one under another timing without either change, so [its bug may not be all cured](../../docs/known-issues/README.md).
 
 **Test.** The plans of both seeds, which fail without the fix. It has not been shown on real processes.
 

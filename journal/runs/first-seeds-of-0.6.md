@@ -67,5 +67,5 @@ After the epochs had landed, a loaded network of 0.5.0's own program, with 38 de
 ## New seeds
 
 The first 2,000 had been mended one by one, so they said little. Seeds 8,100,000 to 8,103,999 were then played at 179556e5, and **15 failed for something other than lateness.** That is one in 267, where 0.5.0 had one in 250.
-The judges are stricter now, and there are more of them, so the two do not compare. None of the 15 is a reading that counted twice or not at all. [They are listed](../../docs/known-issues/wrong/some-seeds-misstate-for-causes-that-have-not-been-traced.md), and none has been traced to the product or to its judge.
+The judges are stricter now, and there are more of them, so the two do not compare. None of the 15 is a reading that counted twice or not at all. [They are listed](../../docs/known-issues/README.md), and none has been traced to the product or to its judge.
 Late worlds were not played on, and may hide more. The sweep was to have 10,000, and ran out of time.

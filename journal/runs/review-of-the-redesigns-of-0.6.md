@@ -145,3 +145,8 @@ A model that wrote none of them read the judges and limits that came of [tracing
 | The run's history is 8 days old | Agreed | At 3 days the fault had no effect on most days of the week |
 | The limit on a slow start with no root in reach | Agreed | Its test has both runs. Not to step is the safe result, since a log cannot go back |
 | The limit on a log that starts from a late word | Agreed, **once it had its second run** | The test had only the delay on the way down. It now has it on the way up too, where to follow the clock would be wrong. The roots cannot tell either: in both, a report arrives 6 s after its log time |
+
+## Three later limits
+
+Someone who wrote none of them read the rows for a rule's end on an old image, a new disk's queue, and a broker that holds a message back, and agreed with each.
+The first pages and the second waits for an operator, which are the safe results. The third counts twice. Its safe result would stop every moved door, since a depot cannot tell a shared broker from its own without publishing there.

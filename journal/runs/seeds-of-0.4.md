@@ -66,7 +66,7 @@ Few were. The known issues that came of them are shown by their seeds, in `sim/s
 |---|---|
 | 803755, 823922 | A row was wrong. Both pass with the fix for 600698 in [the earlier sweeps](../bugs/new-seeds-before-0.4.md) |
 | 801462, 804227, 804492 | [A lost disk's last report stays on a hub](../bugs/last-report-stays-on-a-hub.md). Only their plans were read |
-| 804229, 800577 | [Listed](../../docs/known-issues/wrong/some-seeds-misstate-for-causes-that-have-not-been-traced.md). Only their plans were read |
+| 804229, 800577 | [Listed](../../docs/known-issues/README.md). Only their plans were read |
 | 816965 | A sum over `latest` with a `for` is out of bound, also with that fix. It is not traced |
 | 807334 | An upload of 38 hours of history had not counted after 13 minutes, under a limit of 0.6%. Its hub was still staging it, so it was late and not lost |
 | 816627, 816809, 817940, 818869 | The uncounted reading is dated over a day back, as in that upload, and its depot still has it. They are not traced |

@@ -16,7 +16,7 @@ None counted a reading twice. The goal was 50,000 seeds that lose and misstate n
 - In four, a clone's reading never counted. The one that was traced had roots that gathered for ever, as in seed 774. The last run had none.
 - In five, a row was out of bound. The three that were shrunk each said, just after a restore, that it covered none of a depot.
 
-[The known issue](../../docs/known-issues/wrong/some-seeds-misstate-for-causes-that-have-not-been-traced.md) lists what still fails. These were not shrunk to a plan: 3000325, 3008301, 3008659, 3008748, 3009178, 3010102, 3010948 and 3010981.
+[The known issue](../../docs/known-issues/README.md) lists what still fails. These were not shrunk to a plan: 3000325, 3008301, 3008659, 3008748, 3009178, 3010102, 3010948 and 3010981.
 
 The 44 readings that [a long harsh run](long-harsh-runs-of-0.4.md) missed in the archive are still not traced. They are about one batch, as in [an image's last](../bugs/an-images-last-batch-goes-into-a-hole.md), but that is a guess.
 
