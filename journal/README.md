@@ -69,6 +69,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 **Depots**
 - [What a retired depot hands over](handing-over.md)
 - [Importing loggers' files](importing-files.md)
+- [Serving the archive to customers](reader.md)
 - [Which series a sensor is](which-series-a-sensor-is.md)
 - [The log](depot-log.md)
 - [A log with damaged or trimmed readings](damaged-logs.md)

@@ -28,10 +28,16 @@ pub struct Answer {
     pub findings: Findings,
 }
 
-/// `progress` is told the fraction of the work that is done.
-pub async fn ask(scanner: &Scanner, question: &Question<'_>, mut progress: impl FnMut(f64)) -> Result<Answer> {
+/// Only readings that were logged under what it `may_see` count, even as another's `previous`. `progress` is told the fraction of the work that is done.
+pub async fn ask(
+    scanner: &Scanner,
+    question: &Question<'_>,
+    may_see: impl Fn(&Subject) -> bool + Sync,
+    mut progress: impl FnMut(f64),
+) -> Result<Answer> {
     let query = OneOff::parse(question.sql, &scanner.labels(), question.zone).map_err(Error::Refused)?;
-    let need = |subject: &Subject| match query.contribution(|column| subject.text(column)) {
+    let need = |subject: &Subject| match query.contribution(|column| subject.text(column)).filter(|_| may_see(subject))
+    {
         Some(contribution) if contribution.reads_previous() => Need::Previous,
         Some(_) => Need::Readings,
         None => Need::Nothing,
@@ -41,7 +47,11 @@ pub async fn ask(scanner: &Scanner, question: &Question<'_>, mut progress: impl 
         tallies.entry(None).or_default().insert(Arc::default(), query.blank());
     }
     let scan = scanner.scan(question.period.clone(), need, |wave, done| {
-        let found: Vec<_> = wave.into_par_iter().map(|stretch| tally(&query, question.every, &stretch)).collect();
+        let found: Vec<_> = wave
+            .into_par_iter()
+            .filter(|it| may_see(&it.subject))
+            .map(|it| tally(&query, question.every, &it, &may_see))
+            .collect();
         for (window, group, tally) in found.into_iter().flatten() {
             let row = tallies.entry(window).or_default().entry(group).or_insert_with(|| {
                 rows += 1;
@@ -62,10 +72,17 @@ fn too_many_rows() -> Error {
     ))
 }
 
-fn tally(query: &OneOff, every: Option<Every>, stretch: &Stretch) -> Vec<(Option<Time>, Arc<[String]>, Tally)> {
+fn tally(
+    query: &OneOff,
+    every: Option<Every>,
+    stretch: &Stretch,
+    may_see: impl Fn(&Subject) -> bool,
+) -> Vec<(Option<Time>, Arc<[String]>, Tally)> {
     let Some(contribution) = query.contribution(|column| stretch.subject.text(column)) else { return Vec::new() };
     let (group, mut found) = (Arc::<[String]>::from(contribution.group.clone()), Vec::new());
-    let is_of_group = |earlier: &Arc<Subject>| query.group_of(|column| earlier.text(column)) == contribution.group;
+    let is_of_group = |earlier: &Arc<Subject>| {
+        may_see(earlier) && query.group_of(|column| earlier.text(column)) == contribution.group
+    };
     let previous = stretch.previous.filter(|_| stretch.previous_subject.as_ref().is_none_or(is_of_group));
     let (mut previous, mut rest) = (previous, &stretch.points[..]);
     while let Some(first) = rest.first() {

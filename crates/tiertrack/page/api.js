@@ -4,6 +4,8 @@ const TOKEN = "tiertrack.token";
 const TIMEOUT_MS = 30_000;
 
 export const isDepot = "depot" in document.documentElement.dataset;
+/** The address of the archive's reader, if the root has been given one. */
+export const reader = document.documentElement.dataset.reader;
 export const NO_ANSWER = `the ${isDepot ? "depot" : "root"} does not answer`;
 
 /** A token that is pasted from a message may come with quotes, spaces, unseen characters or the name of its scheme. */
@@ -43,14 +45,14 @@ function unanswered() {
 /**
  * The response to a request under /api/v1. Throws a Refusal unless it succeeded.
  * @param {string} path
- * @param {{method?: string, body?: object, headers?: object, signal?: AbortSignal}} options
+ * @param {{method?: string, body?: object, headers?: object, signal?: AbortSignal, at?: string}} options
  */
-export async function request(path, { method = "GET", body, headers, signal = AbortSignal.timeout(TIMEOUT_MS) } = {}) {
+export async function request(path, { method = "GET", body, headers, signal = AbortSignal.timeout(TIMEOUT_MS), at = "." } = {}) {
   // The browser would refuse to send it, in the same words as if the root were down.
   if (/[^ -~]/.test(token.get())) throw new Refusal(401, "that token has a character that no token has; copy it again");
   headers = { ...headers, authorization: `Bearer ${token.get()}`, "content-type": "application/json" };
   const options = { method, headers, signal, body: body instanceof ArrayBuffer ? body : body && JSON.stringify(body) };
-  const response = await fetch(`api/v1/${path}`, options).catch(unanswered);
+  const response = await fetch(`${at}/api/v1/${path}`, options).catch(unanswered);
   if (response.ok) return response;
   const stated = await response.json().catch(() => ({}));
   throw new Refusal(response.status, stated.error ?? `HTTP ${response.status}`);

@@ -1,24 +1,23 @@
 // A number over time, in the band that holds its truth. What was not current is dashed, and its band is amber.
 
-import { clock, moment, withUnit } from "./format.js";
+import { local, withUnit } from "./format.js";
 import { store } from "./store.js";
 import { html, useLayoutEffect, useRef } from "./vendor/htm-preact.js";
 
 const NEAR = 4;
 
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
-const utc = (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC");
 
 /**
  * `points` are `{time, value, low, high, isCurrent}`, in order. `marks` are levels to rule across the chart.
  * A sensor's chart has a `unit`, which may be null. Its marks are its limits, and are always in view.
  */
-export function Chart({ points, marks = [], height, bare = false, label, unit }) {
+export function Chart({ points, marks = [], height, bare = false, label, unit, zone = "UTC" }) {
   const [box, plot, ruled] = [useRef(), useRef(), useRef()];
   ruled.current = marks.filter((mark) => mark != null);
 
   useLayoutEffect(() => {
-    plot.current = new uPlot(options(box.current.clientWidth, height, bare, ruled, unit), columns([]), box.current);
+    plot.current = new uPlot(options(box.current.clientWidth, height, bare, ruled, unit, zone), columns([]), box.current);
     const resizes = new ResizeObserver(([{ contentRect }]) =>
       plot.current.setSize({ width: contentRect.width, height }),
     );
@@ -27,7 +26,7 @@ export function Chart({ points, marks = [], height, bare = false, label, unit })
       resizes.disconnect();
       plot.current.destroy();
     };
-  }, [height, bare, unit]);
+  }, [height, bare, unit, zone]);
   useLayoutEffect(() => plot.current.setData(columns(points)));
 
   return html`<div class="chart" role="img" aria-label=${label} ref=${box}></div>`;
@@ -48,12 +47,12 @@ function columns(points) {
 }
 
 /** The marks of a time axis, which are `step` seconds apart. They have dates, unless all are of the last day. */
-function stamps(times, step) {
+function stamps(times, step, zone) {
   const isRecent = step < 43_200 && (store.time ?? 0) - times[0] <= 86_400_000;
-  return times.map((time) => (isRecent ? clock(time).slice(0, step >= 60 ? 5 : 8) : moment(time).slice(5, step >= 86_400 ? 10 : 16)));
+  return times.map((time) => local(time, zone).slice(...(isRecent ? [11, step >= 60 ? 16 : 19] : [5, step >= 86_400 ? 10 : 16])));
 }
 
-function options(width, height, bare, ruled, unit) {
+function options(width, height, bare, ruled, unit, zone) {
   const value = (_, shown) => withUnit(shown, unit);
   const line = (label, stroke, rest) => ({ label, stroke, value, points: { show: false }, ...rest });
   const grid = { stroke: colour("line"), width: 1 };
@@ -70,7 +69,7 @@ function options(width, height, bare, ruled, unit) {
   return {
     width,
     height,
-    tzDate: utc,
+    tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), zone === "UTC" ? "Etc/UTC" : zone),
     padding: bare ? [2, 0, 2, 0] : [8, 24, 0, 0],
     legend: { show: !bare },
     cursor: { show: !bare, y: false, drag: { x: false } },
@@ -80,12 +79,12 @@ function options(width, height, bare, ruled, unit) {
         ...axis,
         size: 28,
         space: 90,
-        values: (_, times, _axis, _space, step) => stamps(times.map((seconds) => seconds * 1000), step),
+        values: (_, times, _axis, _space, step) => stamps(times.map((seconds) => seconds * 1000), step, zone),
       },
       { ...axis, size: 62, values: (_, levels) => levels.map((level) => withUnit(level, unit)) },
     ],
     series: [
-      { label: "UTC", value: (_, seconds) => (seconds == null ? "—" : moment(seconds * 1000)) },
+      { label: zone, value: (_, seconds) => (seconds == null ? "—" : local(seconds * 1000, zone)) },
       // These two are only for the legend, and the next four only for the bands.
       line("at most", colour("edge"), { paths: () => null }),
       line("at least", colour("edge"), { paths: () => null }),

@@ -9,6 +9,8 @@ export const withUnit = (value, unit) => (unit && value != null ? `${number(valu
 export const plural = (count, noun, nouns = `${noun}s`) => `${number(count)} ${count === 1 ? noun : nouns}`;
 export const clock = (time) => new Date(time).toISOString().slice(11, 19);
 export const moment = (time) => `${new Date(time).toISOString().slice(0, 10)} ${clock(time)}`;
+/** The same on the clocks of a time zone. Swedish writes it in that form. */
+export const local = (time, timeZone) => (timeZone === "UTC" ? moment(time) : new Date(time).toLocaleString("sv", { timeZone }));
 export const rate = (bytes) => (bytes >= 1000 ? `${number(bytes / 1000, 1)} kB/s` : `${number(bytes, 1)} B/s`);
 /** Labels with their columns' names. Empty ones are left out. */
 export const labelled = (labels) =>

@@ -91,6 +91,10 @@ impl Client {
         Self { url: url.trim_end_matches('/').into(), ..self.clone() }
     }
 
+    pub(crate) fn with_token(self, token: &str) -> Self {
+        Self { token: token.into(), ..self }
+    }
+
     /// One that gives this reason with each change.
     pub(crate) fn because(self, reason: Option<String>) -> Self {
         Self { reason, ..self }

@@ -44,6 +44,10 @@ enum Command {
     Log(tiertrack::daemon::depot::offline::Command),
     /// Run one root of the control room.
     Root(Box<tiertrack::daemon::root::Args>),
+    /// Serve records, reports and questions from the archive over HTTP.
+    Reader(Box<tiertrack::cli::reader::Args>),
+    #[command(name = tiertrack::cli::reader::job::COMMAND, hide = true)]
+    ReaderJob,
     /// Create, list and revoke API tokens.
     #[command(subcommand)]
     Token(tiertrack::cli::operator::token::Command),
@@ -78,6 +82,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Depot(args) => tiertrack::daemon::depot::run(*args),
         Command::Log(command) => tiertrack::daemon::depot::offline::run(command),
         Command::Root(args) => tiertrack::daemon::root::run(*args),
+        Command::Reader(args) => tiertrack::cli::reader::run(*args),
+        Command::ReaderJob => tiertrack::cli::reader::job::run(),
         Command::Token(command) => tiertrack::cli::operator::token::run(command),
         Command::Fleet(command) => tiertrack::cli::operator::fleet::run(command),
         Command::Backup(args) => tiertrack::cli::operator::backup::run(args),

@@ -1,14 +1,29 @@
 //! Times as text, in UTC unless a zone is given.
 
+use std::fmt;
+
 use tiertrack_protocol::clock::YEAR_2000;
 pub use tiertrack_query::{Rfc3339, rfc3339};
 use tiertrack_query::{Time, Zone};
 
 /// Such as `2027-01-04T01:30:00.000-08:00`.
+pub struct InZone(pub Time, pub Zone);
+
+impl fmt::Display for InZone {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let local = self.1.local(self.0);
+        match (local - self.0) / 60_000 {
+            0 => Rfc3339(local).fmt(out),
+            minutes => {
+                let (clock, sign) = (rfc3339(local), if minutes < 0 { '-' } else { '+' });
+                write!(out, "{}{sign}{:02}:{:02}", clock.trim_end_matches('Z'), minutes.abs() / 60, minutes.abs() % 60)
+            }
+        }
+    }
+}
+
 pub fn in_zone(time: Time, zone: Zone) -> String {
-    let minutes = (zone.local(time) - time) / 60_000;
-    let offset = format!("{}{:02}:{:02}", if minutes < 0 { '-' } else { '+' }, minutes.abs() / 60, minutes.abs() % 60);
-    rfc3339(zone.local(time)).replace('Z', if minutes == 0 { "Z" } else { &offset })
+    InZone(time, zone).to_string()
 }
 
 /// Reads a date, a date and a time, or Unix milliseconds. A time is in UTC unless it ends with an offset.

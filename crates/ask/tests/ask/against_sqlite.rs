@@ -114,7 +114,7 @@ async fn answers_are_what_sqlite_returns() {
 
             let zone = Zone::named("Europe/London").unwrap();
             let every = length.map(|length| Every::parse(length, zone).unwrap());
-            let answer = ask(&scanner, &Question { sql: &ours, period, every, zone }, drop).await.unwrap();
+            let answer = ask(&scanner, &Question { sql: &ours, period, every, zone }, |_| true, drop).await.unwrap();
             assert_eq!(answer.rows().count(), truth.len(), "seed {seed}: {ours}");
             for ((window, fields), truth) in answer.rows().zip(truth) {
                 let fields = Vec::from_iter(window.map(|start| Field::Number(start as f64)).into_iter().chain(fields));
@@ -195,7 +195,7 @@ async fn any_period_can_be_ranked_and_a_missing_object_is_named() {
     let History { scanner, db, folder } = history(&mut Rng::with_seed(1)).await;
     let sql = "SELECT sensor, count(*) AS n FROM readings GROUP BY sensor ORDER BY n DESC, 1 LIMIT 2";
     let question = Question { sql, period: START..END + 1, every: None, zone: Zone::UTC };
-    let answer = ask(&scanner, &question, drop).await.unwrap();
+    let answer = ask(&scanner, &question, |_| true, drop).await.unwrap();
     let names = answer.rows().map(|(_, row)| format!("{:?}", row[0]));
     assert!(names.eq(rows(&db, &sql.replace("readings", "log")).iter().map(|row| format!("{:?}", row[0]))));
     assert!(answer.findings.depots.values().all(|depot| depot.missing.is_empty()));
@@ -203,6 +203,6 @@ async fn any_period_can_be_ranked_and_a_missing_object_is_named() {
     for gone in ["incoming", "hours/d1", "days/d1"].map(|it| folder.path().join(it)).iter().filter(|it| it.exists()) {
         std::fs::remove_dir_all(gone).unwrap();
     }
-    let findings = ask(&scanner, &question, drop).await.unwrap().findings;
+    let findings = ask(&scanner, &question, |_| true, drop).await.unwrap().findings;
     assert_eq!(findings.depots["d1"].missing.span(), Some((START - 1, END)));
 }

@@ -55,6 +55,7 @@ impl Roots {
                 alerting: Default::default(),
                 certificate_life: None,
                 archive: None,
+                readers: Vec::new(),
                 vault: Some(format!("file://{}", vault.display())),
             },
             Folder::new(dir)?,

@@ -10,6 +10,7 @@ import { HubState, Legend, NetworkMap, STATES, stateOf } from "./map.js";
 import { Vitals } from "./overview.js";
 import { Badge, Card, More, Table } from "./parts.js";
 import { Pending } from "./pending.js";
+import { Records } from "./records.js";
 import { Rejections } from "./rejections.js";
 import { SearchBox } from "./search-box.js";
 import { sensorHref } from "./sensors.js";
@@ -32,6 +33,7 @@ export function Network({ at }) {
         ${source && store.seesAll && html`<${Rejections} key=${source.depot} source=${source} />`}
         ${source?.pending > 0 && store.seesAll && html`<${Pending} key=${source.depot} source=${source} />`}
         ${source && html`<${Latest} key=${source.depot} depot=${source.depot} />`}
+        ${source && html`<${Records} key=${source.depot} depot=${source.depot} />`}
         <${Depots} search=${at.search?.trim() ?? ""} />
         ${store.seesAll && html`<${Releases} />`}
       </div>

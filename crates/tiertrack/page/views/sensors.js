@@ -8,6 +8,7 @@ import { html, useEffect, useRef, useState } from "../vendor/htm-preact.js";
 import { History, unitOf } from "./drill.js";
 import { List } from "./excursions.js";
 import { Card, More, Trouble, useFetch } from "./parts.js";
+import { Records } from "./records.js";
 import { SearchBox } from "./search-box.js";
 
 const REFETCH_MS = 10_000;
@@ -81,6 +82,7 @@ function Sensor({ at: { sensor, excursion: chosen } }) {
       }
     <//>
     ${chosen && !excursion && html`<p class="card warning">The excursion that this link names is not listed.</p>`}
+    <${Records} sensor=${sensor} limits=${rules} unit=${unitOf(rules)} />
     <${Trouble} fetched=${newest} />
     <${List} title="Its excursions" name="sensor ${sensor}" list=${list} chosen=${chosen} filter=${{ sensor }} />
   `;

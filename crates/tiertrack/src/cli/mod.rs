@@ -7,3 +7,4 @@ pub mod launch;
 pub mod mapping;
 pub mod migrate;
 pub mod operator;
+pub mod reader;

@@ -9,6 +9,7 @@ use tiertrack::client::Client;
 
 use crate::common::{Flow, Network, events, eventually, now, refusal, succeeded, until};
 use crate::on_site::await_excursion;
+use crate::reader::Reader;
 
 const CUSTOMERS: [(&str, f64); 3] = [("acme", 0.125), ("bolt", 0.375), ("cask", 0.625)];
 const QUERIES: &str = r#"
@@ -133,16 +134,72 @@ fn look_around(warehouse: &mut Warehouse, nodes: &[&str]) -> BTreeSet<String> {
     served
 }
 
+/// Fails if the reader shows a customer another's value, or keeps any of its own from it.
+fn read_the_archive(warehouse: &Warehouse, sent: &[(usize, usize, f64)], period: [i64; 2]) {
+    let ([from, to], all) = (period.map(|it| it.to_string()), Reader::of(&warehouse.network));
+    let numbers =
+        |text: &str| Vec::from_iter(text.split([',', '\n', '<', '>', ' ']).filter_map(|it| it.parse::<f64>().ok()));
+    for (customer, token) in warehouse.tokens.iter().enumerate() {
+        let reader = all.with(token);
+        let get = |route: &str, subject: (&str, &str)| {
+            reader.text(route, &[subject, ("from", &from), ("to", &to), ("partial", "true")])
+        };
+        let own = |sensor: Option<usize>| {
+            Vec::from_iter(
+                sent.iter().filter(|it| it.1 == customer && sensor.is_none_or(|no| no == it.0)).map(|it| it.2),
+            )
+        };
+        let mut replies = vec![get("report", ("depot", "d1"))];
+        for (no, sensor) in (0..5).map(|no| (no, format!("s{no}"))) {
+            if own(Some(no)).is_empty() {
+                let status = |route| reader.get(route, &[("sensor", &sensor), ("from", &from)]).status();
+                assert_eq!(["record", "report"].map(status), [404; 2], "{sensor}");
+                continue;
+            }
+            let get = |route| reader.text(route, &[("sensor", &sensor), ("from", &from), ("partial", "true")]);
+            let (mut found, mut expected) = (numbers(&get("record")), own(Some(no)));
+            found.sort_by(f64::total_cmp);
+            expected.sort_by(f64::total_cmp);
+            assert_eq!(found, expected, "{sensor}");
+            replies.push(get("report"));
+        }
+        let total = numbers(&get("ask", ("sql", "SELECT count(*), sum(value) FROM readings")));
+        assert_eq!(total, [own(None).len() as f64, own(None).iter().sum()]);
+        let questions = [
+            "SELECT sensor, min(value), max(value), min(previous), max(previous) FROM readings GROUP BY sensor",
+            "SELECT customer, min(previous), max(value) FROM readings WHERE customer = 'acme' OR customer <> 'acme' GROUP BY customer",
+            "SELECT max(value) FROM readings WHERE customer = 'bolt'",
+        ];
+        replies.extend(questions.map(|sql| get("ask", ("sql", sql))));
+        for (other, (_, fraction)) in CUSTOMERS.into_iter().enumerate().filter(|it| it.0 != customer) {
+            let probe = format!(
+                "SELECT count(*) FROM readings WHERE {}",
+                Vec::from_iter((4..30).map(|it| format!("previous = {}", f64::from(it) + fraction))).join(" OR ")
+            );
+            assert_eq!(numbers(&get("ask", ("sql", &probe))), [0.0], "{customer} finds a value of {other}");
+        }
+        for reply in replies {
+            assert!(
+                owners_in(&numbers(&reply).into()).iter().all(|&it| it == customer),
+                "{customer} is shown another's value: {reply}"
+            );
+        }
+    }
+}
+
 /// The first three sensors stay with their customers, and the other two change hands in each round.
 fn hand_round(seed: u64) {
     let (mut rng, mut owners) = (fastrand::Rng::with_seed(seed), [0, 1, 2, 0, 1]);
     let mut warehouse = Warehouse::open(&owners);
     let ([uplink], mut served, mut logged_at) = (warehouse.network.relay("d1", ["h1"]), BTreeSet::new(), 0);
-    let read = |warehouse: &Warehouse, rng: &mut fastrand::Rng, owners: [usize; 5]| {
+    let (began, mut values) = (now(), Vec::new());
+    let mut read = |warehouse: &Warehouse, rng: &mut fastrand::Rng, owners: [usize; 5]| {
         let sent = owners.into_iter().enumerate().map(|(sensor, owner)| {
             let (present, late) = (now(), rng.i64(10_000..600_000));
             let mut value = || f64::from(rng.i32(4..30)) + CUSTOMERS[owner].1;
-            warehouse.send(sensor, &[late + 6000, late, 0].map(|ago| (present - ago, value())))
+            let readings = [late + 6000, late, 0].map(|ago| (present - ago, value()));
+            values.extend(readings.map(|it| (sensor, owner, it.1)));
+            warehouse.send(sensor, &readings)
         });
         sent.max().unwrap()
     };
@@ -172,6 +229,7 @@ fn hand_round(seed: u64) {
         routes.iter().all(|&it| served.contains(it))
     });
     warehouse.await_source("archived_to", logged_at);
+    read_the_archive(&warehouse, &values, [began - 700_000, now()]);
     warehouse.network.kill("d1");
     until("the archive gives a history", || look_around(&mut warehouse, &["r1"]).contains("r1 history"));
 }

@@ -127,9 +127,23 @@ fn planning_again_gives_no_machine_to_a_depot_that_is_invited() {
 }
 
 #[test]
+fn a_reader_gets_a_port_of_its_own_and_no_key_and_the_roots_are_told_of_it() {
+    let scratch = tempfile::tempdir().unwrap();
+    succeeded(deploy_with(scratch.path(), &format!("{HOSTS}mid reader\nrecords reader\n"), &["--open-http"]));
+    let network = Folder::new(&scratch.path().join("plan")).unwrap().network().unwrap().unwrap();
+    assert_eq!(network.reader.unwrap().http, "http://mid:8474");
+    assert!(network.nodes[0].command.join(" ").contains("--reader http://mid:8474"));
+    let read = |name: &str| fs::read_to_string(scratch.path().join("plan/hosts/records").join(name)).unwrap();
+    let unit = read("tiertrack-reader.service");
+    assert!(unit.contains(r#""/etc/tiertrack/reader.token" "--url" "http://control:8470""#), "{unit}");
+    assert_eq!(read("files"), "");
+}
+
+#[test]
 fn a_bad_hosts_file_is_refused_with_the_mend() {
     for (hosts, complaint) in [
         ("control root\nmid hubs\n", "hosts:2: write `HOST root`"),
+        ("control root\nmid hub\nmid depot\nmid reader\n", "put it on a root's machine, or give --open-http"),
         ("../etc root\n", "hosts:1:"),
         ("mid hub\n", "add a line `HOST root`"),
         ("control root\nmid hub\n", "no place for d1: add a line `HOST depot`"),

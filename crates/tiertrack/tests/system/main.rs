@@ -46,6 +46,7 @@ mod past_labels;
 mod pending;
 mod plain_words;
 mod prometheus;
+mod reader;
 mod readers;
 mod releases;
 mod renewal;

@@ -7,6 +7,7 @@ mod importing;
 mod large;
 mod marks;
 mod on_site;
+mod records;
 mod tokens;
 mod truth;
 

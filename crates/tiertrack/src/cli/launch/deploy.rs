@@ -15,7 +15,7 @@ use tiertrack_protocol::Tuning;
 
 use super::folder::{file_name, unless_missing};
 use super::plan::members;
-use super::{Folder, Network, Node, Plan, Site};
+use super::{Folder, Network, Node, Plan, ReaderSite, Site};
 use crate::daemon::root::vault::{keep_apart, make_folder};
 use crate::files::{self, Readers};
 use crate::pki::Role;
@@ -27,7 +27,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     fleet: PathBuf,
     /// The machines, one `HOST ROLE [NODE]` a line. Each root line is one root. Hubs and depots that no line names are
-    /// shared out among the lines of their role that name none.
+    /// shared out among the lines of their role that name none. `HOST reader` serves the archive there.
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
     /// Where to write the plan. Run it again after a change: nodes keep their keys, machines and ports.
@@ -93,14 +93,21 @@ struct Line {
     node: Option<String>,
 }
 
+#[derive(Default)]
+struct Hosts {
+    lines: Vec<Line>,
+    readers: Vec<String>,
+}
+
 /// Runs `tiertrack deploy`.
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.tune.iter().try_for_each(|setting| Tuning::default().set(setting))?;
     keep_apart(args.vault.as_ref(), args.archive.as_ref())?;
     let out = Folder::new(&args.out)?;
-    let lines = read_hosts(&args.hosts)?;
-    let (earlier, earlier_vault) = out.plan()?.map(|plan| (plan.sites, plan.vault)).unwrap_or_default();
-    let plan = place(&args, &lines, earlier)?;
+    let hosts = read_hosts(&args.hosts)?;
+    let earlier = out.plan()?.map(|plan| (plan.sites, plan.vault, plan.readers));
+    let (earlier, earlier_vault, earlier_readers) = earlier.unwrap_or_default();
+    let plan = place(&args, &hosts, earlier, &earlier_readers)?;
     out.provision(&plan, &args.fleet)?;
     if let Some((vault, folder)) = args.vault.as_ref().and_then(|it| Some((it, it.folder()?)))
         && plan.vault != earlier_vault
@@ -119,12 +126,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let unit_file = per_host.join(&site.host).join(format!("tiertrack-{}.service", file_name(site)));
         // These can be made again, and a sync each would take a large fleet minutes.
         fs::create_dir_all(per_host.join(&site.host))?;
-        fs::write(unit_file, unit(node, &config.settings(site), &config, &state, &args))?;
+        fs::write(unit_file, unit_of_node(node, &config.settings(site), &config, &state, &args).text())?;
         let needed = needs.entry(&site.host).or_default();
         needed.insert(out.tls(site));
         if site.role == Role::Root {
             needed.extend([out.fleet(), out.token_file()]);
         }
+    }
+    let mut first_reader = None;
+    for site in &plan.readers {
+        let reader = plan.reader(site, &args.program, &nodes, &config.path().join("reader.token"));
+        fs::create_dir_all(per_host.join(&site.host))?;
+        let unit_file = per_host.join(&site.host).join("tiertrack-reader.service");
+        fs::write(unit_file, unit_of_reader(&reader.command, &config, &args).text())?;
+        needs.entry(&site.host).or_default();
+        first_reader.get_or_insert(reader);
     }
     for (host, needed) in &needs {
         let relative = needed.iter().filter_map(|path| path.strip_prefix(out.path()).ok());
@@ -132,25 +148,42 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         files::replace(&per_host.join(host).join("files"), list, Readers::Everyone)?;
     }
     println!("planned {} nodes on {} machines in {}", nodes.len(), needs.len(), args.out.display());
-    out.publish(&Network { token: out.token()?, archive: plan.archive.clone(), vault: plan.vault.clone(), nodes })
+    out.publish(&Network {
+        token: out.token()?,
+        archive: plan.archive.clone(),
+        vault: plan.vault.clone(),
+        reader: first_reader,
+        nodes,
+    })
 }
 
-fn read_hosts(path: &Path) -> anyhow::Result<Vec<Line>> {
+fn read_hosts(path: &Path) -> anyhow::Result<Hosts> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let mut lines = Vec::new();
+    let mut hosts = Hosts::default();
     for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
         let (host, rest) = next_word(line);
         let (role, rest) = next_word(rest);
         let is_host = host.chars().all(|it| it.is_ascii_alphanumeric() || "-_.:".contains(it));
         match (Role::from_str(role, false), node_name(rest)) {
             _ if host.is_empty() || host.starts_with('#') => {}
-            (Ok(role), Some(node)) if is_host && (node.is_empty() || role != Role::Root) => {
-                lines.push(Line { host: host.into(), role, node: Some(node).filter(|it| !it.is_empty()) });
+            (_, Some(node)) if is_host && role == "reader" && node.is_empty() => {
+                ensure!(
+                    !hosts.readers.iter().any(|it| it == host),
+                    "{}:{number}: {host} has a reader already",
+                    path.display()
+                );
+                hosts.readers.push(host.into());
             }
-            _ => bail!("{}:{number}: write `HOST root`, `HOST hub [NAME]` or `HOST depot [NAME]`", path.display()),
+            (Ok(role), Some(node)) if is_host && (node.is_empty() || role != Role::Root) => {
+                hosts.lines.push(Line { host: host.into(), role, node: Some(node).filter(|it| !it.is_empty()) });
+            }
+            _ => bail!(
+                "{}:{number}: write `HOST root`, `HOST hub [NAME]`, `HOST depot [NAME]` or `HOST reader`",
+                path.display()
+            ),
         }
     }
-    Ok(lines)
+    Ok(hosts)
 }
 
 fn next_word(text: &str) -> (&str, &str) {
@@ -171,7 +204,12 @@ fn node_name(text: &str) -> Option<String> {
     Some(text[..comment.map_or(text.len(), |it| it.0)].trim_end().replace('\\', ""))
 }
 
-fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan> {
+fn place(
+    args: &Args,
+    Hosts { lines, readers }: &Hosts,
+    earlier: Vec<Site>,
+    earlier_readers: &[ReaderSite],
+) -> anyhow::Result<Plan> {
     let fleet = super::plan::read_fleet(&args.fleet, &earlier)?;
     let roots = lines.iter().filter(|line| line.role == Role::Root).count();
     ensure!(roots > 0, "{} has no root: add a line `HOST root`", args.hosts.display());
@@ -186,10 +224,16 @@ fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan
         );
     }
     let mut next_port = HashMap::<&str, u16>::new();
-    for site in &earlier {
-        let next = next_port.entry(&site.host).or_insert(args.base_port);
-        *next = (*next).max(site.port + Site::ports(site.role));
+    let ends = earlier.iter().map(|site| (&site.host, site.port + Site::ports(site.role)));
+    for (host, end) in ends.chain(earlier_readers.iter().map(|site| (&site.host, site.port + 1))) {
+        let next = next_port.entry(host).or_insert(args.base_port);
+        *next = (*next).max(end);
     }
+    let mut port_at = |host, before: Option<u16>, count| {
+        let next = next_port.entry(host).or_insert(args.base_port);
+        let after = next.checked_add(count).context("out of ports: lower --base-port");
+        before.map_or_else(|| anyhow::Ok(std::mem::replace(next, after?)), Ok)
+    };
 
     let earlier: HashMap<_, _> = earlier.iter().map(|site| ((site.role, site.name.clone()), site)).collect();
     let host_of = |role, name: &String| earlier.get(&(role, name.clone())).map(|site| site.host.as_str());
@@ -227,24 +271,24 @@ fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan
     for ((role, name, home), line) in members.into_iter().zip(chosen) {
         let Some(line) = line else { continue };
         let before = earlier.get(&(role, name.clone()));
-        let port = match before.filter(|site| site.host == line.host) {
-            Some(site) => site.port,
-            None => {
-                let next = next_port.entry(&line.host).or_insert(args.base_port);
-                let after = next.checked_add(Site::ports(role)).context("out of ports: lower --base-port")?;
-                std::mem::replace(next, after)
-            }
-        };
-        // A machine's public address need not be one of its own, so listen on all of them.
-        let (bind, private) = match line.host.parse() {
-            Ok(ip) if IpAddr::is_loopback(&ip) => (ip, ip),
-            Ok(IpAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED.into(), Ipv6Addr::LOCALHOST.into()),
-            _ => (Ipv4Addr::UNSPECIFIED.into(), Ipv4Addr::LOCALHOST.into()),
-        };
-        let http_bind = if args.open_http { bind } else { private };
+        let port =
+            port_at(&line.host, before.filter(|site| site.host == line.host).map(|site| site.port), Site::ports(role))?;
+        let (bind, http_bind) = addresses(&line.host, args);
         sites.push(Site { name, role, home, host: line.host.clone(), bind, http_bind, port });
     }
+    let mut reader_sites = Vec::new();
+    for host in readers {
+        ensure!(args.archive.is_some(), "a reader needs an archive: give --archive, or take out `{host} reader`");
+        let is_in_reach = |it: &Site| it.host == *host || it.bind.is_loopback() || args.open_http;
+        ensure!(
+            sites.iter().any(|it| it.role == Role::Root && is_in_reach(it)),
+            "the reader on {host} could reach no root's API: put it on a root's machine, or give --open-http"
+        );
+        let port = port_at(host, earlier_readers.iter().find(|it| it.host == *host).map(|it| it.port), 1)?;
+        reader_sites.push(ReaderSite { host: host.clone(), http_bind: addresses(host, args).1, port });
+    }
     Ok(Plan {
+        readers: reader_sites,
         sites,
         tune: args.tune.clone(),
         alerting: args.alerting.clone(),
@@ -254,32 +298,71 @@ fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan
     })
 }
 
-fn unit(node: &Node, settings: &Path, config: &Folder, state: &Folder, args: &Args) -> String {
-    let quote = |word: &str| format!("{word:?}").replace('%', "%%");
-    let settings = ["--optional-config".into(), settings.display().to_string()];
-    let command: Vec<_> = node.command.iter().chain(&settings).map(|word| quote(word).replace('$', "$$")).collect();
-    // A node renews its own certificate, and a root notes beside it how far its data had got.
-    let writable = [state.path(), &node.tls].into_iter();
-    let mut writable: Vec<_> = writable.map(|path| quote(&path.display().to_string())).collect();
-    // A node must start even if its store's folder or keys are not there yet, so both are marked as optional.
-    let mut environment = String::new();
+/// Those that links and APIs listen on. A machine's public address need not be one of its own, so links listen on all of them.
+fn addresses(host: &str, args: &Args) -> (IpAddr, IpAddr) {
+    let (bind, private) = match host.parse() {
+        Ok(ip) if IpAddr::is_loopback(&ip) => (ip, ip),
+        Ok(IpAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED.into(), Ipv6Addr::LOCALHOST.into()),
+        _ => (Ipv4Addr::UNSPECIFIED.into(), Ipv4Addr::LOCALHOST.into()),
+    };
+    (bind, if args.open_http { bind } else { private })
+}
+
+/// A systemd service.
+#[derive(Default)]
+struct Unit {
+    description: String,
+    command: Vec<String>,
+    settings: PathBuf,
+    writable: Vec<String>,
+    /// The file with its store's keys, which need not be there yet.
+    keys: Option<PathBuf>,
+    needs_time: bool,
+}
+
+fn unit_of_node(node: &Node, settings: &Path, config: &Folder, state: &Folder, args: &Args) -> Unit {
+    let mut unit = Unit {
+        description: format!("{} {}", node.role, node.name),
+        command: node.command.clone(),
+        settings: settings.into(),
+        // A node renews its own certificate, and a root notes beside it how far its data had got.
+        writable: [state.path(), &node.tls].map(|path| path.display().to_string()).into(),
+        keys: None,
+        // Roots that have all rebooted choose the network's time by their clocks.
+        needs_time: node.role == Role::Root,
+    };
     let (store, keys) =
         if node.role == Role::Root { (&args.vault, "vault.env") } else { (&args.archive, "archive.env") };
     match store.as_ref().filter(|_| node.role != Role::Depot).map(Location::folder) {
-        Some(Some(folder)) => writable.push(quote(&format!("-{}", folder.display()))),
-        Some(None) => environment = format!("EnvironmentFile=-{}\n", config.path().join(keys).display()),
+        // A node must start even if that folder is not there yet.
+        Some(Some(folder)) => unit.writable.push(format!("-{}", folder.display())),
+        Some(None) => unit.keys = Some(config.path().join(keys)),
         None => {}
     }
-    format!(
-        include_str!("unit.service"),
-        // Roots that have all rebooted choose the network's time by their clocks.
-        time_sync = if node.role == Role::Root { "Wants=time-sync.target\nAfter=time-sync.target\n" } else { "" },
-        role = node.role,
-        name = node.name.replace('%', "%%"),
-        command = command.join(" "),
-        writable = writable.join(" "),
-        environment = environment.replace('%', "%%"),
-    )
+    unit
+}
+
+fn unit_of_reader(command: &[String], config: &Folder, args: &Args) -> Unit {
+    let keys = args.archive.as_ref().filter(|it| it.folder().is_none()).map(|_| config.path().join("archive.env"));
+    let settings = config.path().join("reader.toml");
+    Unit { description: "reader".into(), command: command.into(), settings, keys, ..Unit::default() }
+}
+
+impl Unit {
+    fn text(&self) -> String {
+        let quote = |word: &String| format!("{word:?}").replace('%', "%%");
+        let settings = ["--optional-config".into(), self.settings.display().to_string()];
+        let command = Vec::from_iter(self.command.iter().chain(&settings).map(|word| quote(word).replace('$', "$$")));
+        let environment = self.keys.as_ref().map(|keys| format!("EnvironmentFile=-{}\n", keys.display()));
+        format!(
+            include_str!("unit.service"),
+            time_sync = if self.needs_time { "Wants=time-sync.target\nAfter=time-sync.target\n" } else { "" },
+            description = self.description.replace('%', "%%"),
+            command = command.join(" "),
+            writable = Vec::from_iter(self.writable.iter().map(quote)).join(" "),
+            environment = environment.unwrap_or_default().replace('%', "%%"),
+        )
+    }
 }
 
 #[cfg(test)]
@@ -302,7 +385,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         for (line, name) in lines {
             fs::write(&file, format!("{line}\n\n# a comment\n")).unwrap();
-            let read = read_hosts(file.path()).unwrap().into_iter().map(|it| it.node.unwrap_or_default());
+            let read = read_hosts(file.path()).unwrap().lines.into_iter().map(|it| it.node.unwrap_or_default());
             assert_eq!(Vec::from_iter(read), [name], "{line}");
         }
         for line in ["a root r1", "a hub \"North\" East", "a"] {

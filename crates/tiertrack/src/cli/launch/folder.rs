@@ -77,6 +77,10 @@ impl Folder {
         self.0.join("logs").join(file_name(site) + ".log")
     }
 
+    pub(super) fn reader_log(&self) -> PathBuf {
+        self.0.join("logs/reader.log")
+    }
+
     /// Keeps any other launcher out of this folder for as long as the returned file is open.
     pub(crate) fn lock(&self) -> anyhow::Result<File> {
         fs::create_dir_all(&self.0).with_context(|| format!("cannot create {}", self.0.display()))?;

@@ -9,6 +9,7 @@ pub mod deploy;
 mod folder;
 mod plan;
 mod ports;
+mod reader;
 mod supervisor;
 pub mod up;
 
@@ -16,3 +17,4 @@ pub use alerting::Alerting;
 pub use folder::Folder;
 pub use plan::{Network, Node, Plan, Site};
 pub use ports::Ports;
+pub use reader::{Reader, ReaderSite};

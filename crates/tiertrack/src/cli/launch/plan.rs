@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::Fleet;
 use tiertrack_store::Limits;
 
-use super::Folder;
+use super::{Folder, Reader, ReaderSite};
 use crate::link::Remote;
 use crate::pki::Role;
 
@@ -34,6 +34,9 @@ pub struct Plan {
     /// The URL of the roots' vault.
     #[serde(default)]
     pub vault: Option<String>,
+    /// The page uses the first.
+    #[serde(default)]
+    pub readers: Vec<ReaderSite>,
 }
 
 /// One node's place.
@@ -61,6 +64,8 @@ pub struct Network {
     pub archive: Option<String>,
     #[serde(default)]
     pub vault: Option<String>,
+    #[serde(default)]
+    pub reader: Option<Reader>,
     pub nodes: Vec<Node>,
 }
 
@@ -100,15 +105,21 @@ impl Site {
     }
 
     fn address(&self, offset: u16) -> String {
-        match self.host.parse() {
-            Ok(ip) => SocketAddr::new(ip, self.port + offset).to_string(),
-            Err(_) => format!("{}:{}", self.host, self.port + offset),
-        }
+        address(&self.host, self.port + offset)
     }
 
     fn remote(&self, offset: u16) -> Remote {
         Remote { name: self.name.clone(), address: self.address(offset) }
     }
+}
+
+fn address(host: &str, port: u16) -> String {
+    host.parse().map_or_else(|_| format!("{host}:{port}"), |ip| SocketAddr::new(ip, port).to_string())
+}
+
+/// That of an API on `host` which listens on `bind`.
+pub(super) fn api_url(host: &str, bind: IpAddr, port: u16) -> String {
+    format!("http://{}", if bind.is_loopback() { SocketAddr::new(bind, port).to_string() } else { address(host, port) })
 }
 
 /// The fleet of a new network, or of one that already has these `sites`, whose names stay as they are.
@@ -163,6 +174,7 @@ impl Plan {
                     option("--token-file", &folder.token_file().display());
                     self.archive.iter().for_each(|url| option("--archive", url));
                     self.vault.iter().for_each(|url| option("--vault", url));
+                    self.readers.iter().take(1).for_each(|reader| option("--reader", &reader.url()));
                     self.tune.iter().for_each(|setting| option("--tune", setting));
                     if let Some(life) = self.certificate_life {
                         option("--certificate-life", &format!("{}s", life.as_secs()));
@@ -193,10 +205,6 @@ impl Plan {
             if site.role == Role::Hub && self.archive.is_none() {
                 command.push("--no-archive".into());
             }
-            let api = match site.http_bind.is_loopback() {
-                true => SocketAddr::new(site.http_bind, site.port).to_string(),
-                false => site.address(0),
-            };
             Node {
                 name: site.name.clone(),
                 role: site.role,
@@ -209,7 +217,7 @@ impl Plan {
                 command,
                 listen: (site.role != Role::Depot).then(|| site.address(1)),
                 peer_listen: (site.role == Role::Root).then(|| site.address(2)),
-                http: format!("http://{api}"),
+                http: api_url(&site.host, site.http_bind, site.port),
             }
         };
         self.sites.iter().map(node).collect()

@@ -162,7 +162,7 @@ impl Supervisor {
 }
 
 /// What the node at this URL says if it is ready, or why it is not.
-async fn readiness(url: String) -> anyhow::Result<String> {
+pub(super) async fn readiness(url: String) -> anyhow::Result<String> {
     spawn_blocking(move || Ok(std::io::read_to_string(Client::new(&url, "").stream("/-/ready")?)?)).await?
 }
 

@@ -15,7 +15,7 @@ use super::folder::unless_missing;
 use super::plan::{members, read_fleet};
 use super::ports::Ports;
 use super::supervisor::Supervisor;
-use super::{Folder, Network, Plan, Site};
+use super::{Folder, Network, Plan, Reader, ReaderSite, Site};
 use crate::daemon::root::vault::{keep_apart, make_folder};
 use crate::daemon::root::{earlier, kept_time};
 use crate::node;
@@ -108,6 +108,8 @@ pub(super) struct Launch {
     pub profile: watch::Sender<Profile>,
     archive: Option<String>,
     vault: Option<String>,
+    reader: Option<Reader>,
+    reader_process: Option<tokio::process::Child>,
     traces: Option<Traces>,
     feeder: Option<AbortOnDropHandle<()>>,
     _ports: Ports,
@@ -127,6 +129,9 @@ impl Launch {
                 outcome = work(&mut launch) => outcome,
             };
             launch.feeder = None;
+            if let Some(mut reader) = launch.reader_process.take() {
+                reader.kill().await.ok();
+            }
             launch.supervisor.stop_all().await;
             outcome
         })
@@ -153,10 +158,13 @@ impl Launch {
             }
             None => folder.plan()?.with_context(|| format!("{} is missing", folder.plan_file().display()))?,
         };
-        let mut nodes = plan.nodes(&std::env::current_exe()?, &folder, &state);
+        let program = std::env::current_exe()?;
+        let mut nodes = plan.nodes(&program, &folder, &state);
+        let reader = plan.readers.iter().find(|site| args.host.as_ref().is_none_or(|host| *host == site.host));
+        let reader = reader.map(|site| plan.reader(site, &program, &nodes, &folder.token_file()));
         if let Some(host) = &args.host {
             nodes.retain(|node| node.host == *host);
-            ensure!(!nodes.is_empty(), "the plan has no nodes on {host}");
+            ensure!(!nodes.is_empty() || reader.is_some(), "the plan has no nodes on {host}");
         }
         // Starting a whole network is as good as rebooting its machines. A laptop may have slept without its monotonic clock.
         for root in nodes.iter().filter(|node| node.role == Role::Root && args.plan.is_none()) {
@@ -177,6 +185,8 @@ impl Launch {
             profile: watch::Sender::default(),
             archive: plan.archive,
             vault: plan.vault,
+            reader,
+            reader_process: None,
             traces,
             feeder: None,
             _ports: ports,
@@ -187,6 +197,12 @@ impl Launch {
     /// Starts the nodes and, once all are ready, their sensors. Then writes `nodes.json`.
     pub async fn start(&mut self) -> anyhow::Result<()> {
         self.supervisor.start_all().await?;
+        if let Some(reader) = &mut self.reader {
+            // Readings and alarms do not need it.
+            let started = reader.start(&self.state.reader_log()).await;
+            self.reader_process =
+                started.inspect_err(|error| tracing::warn!("the reader has not started: {error}")).ok();
+        }
         if let Some(traces) = self.traces.take() {
             let depots = self.supervisor.nodes.iter().filter(|node| node.role == Role::Depot);
             let urls = depots.map(|depot| (depot.name.clone(), depot.http.clone())).collect();
@@ -199,13 +215,20 @@ impl Launch {
 
     pub fn publish(&self) -> anyhow::Result<()> {
         let (token, archive, vault) = (self.token.clone(), self.archive.clone(), self.vault.clone());
-        self.state.publish(&Network { token, archive, vault, nodes: self.supervisor.nodes.clone() })
+        self.state.publish(&Network {
+            token,
+            archive,
+            vault,
+            reader: self.reader.clone(),
+            nodes: self.supervisor.nodes.clone(),
+        })
     }
 }
 
 /// Places every node on loopback. Those of an earlier run stay where they were.
 fn plan_here(args: &Args, fleet: &Path, earlier: Option<Plan>, ports: &mut Ports) -> anyhow::Result<Plan> {
-    let (earlier, earlier_vault) = earlier.map(|plan| (plan.sites, plan.vault)).unwrap_or_default();
+    let (earlier, earlier_vault, mut readers) =
+        earlier.map(|plan| (plan.sites, plan.vault, plan.readers)).unwrap_or_default();
     let fleet = read_fleet(fleet, &earlier)?;
     let roots_before = earlier.iter().filter(|site| site.role == Role::Root).count();
     let roots = args.roots.map_or(roots_before.max(1), usize::from);
@@ -215,6 +238,7 @@ fn plan_here(args: &Args, fleet: &Path, earlier: Option<Plan>, ports: &mut Ports
         args.data.display()
     );
     earlier.iter().try_for_each(|site| ports.reclaim(site.port))?;
+    readers.iter().try_for_each(|site| ports.reclaim(site.port))?;
     let members = members(&fleet, roots, &earlier);
     let earlier: HashMap<_, _> = earlier.into_iter().map(|site| ((site.role, site.name.clone()), site)).collect();
 
@@ -233,7 +257,14 @@ fn plan_here(args: &Args, fleet: &Path, earlier: Option<Plan>, ports: &mut Ports
     let vault = store(args, &args.vault, args.no_vault, "vault")?;
     keep_apart(vault.as_ref(), archive.as_ref())?;
     vault.iter().filter(|it| Some(it.to_string()) != earlier_vault).for_each(make_folder);
+    if archive.is_none() {
+        readers.clear();
+    } else if readers.is_empty() {
+        let ip = IpAddr::from(Ipv4Addr::LOCALHOST);
+        readers.push(ReaderSite { host: ip.to_string(), http_bind: ip, port: ports.take(1)? });
+    }
     Ok(Plan {
+        readers,
         sites,
         tune: args.tune.clone(),
         alerting: args.alerting.clone(),

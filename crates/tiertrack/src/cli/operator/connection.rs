@@ -57,19 +57,28 @@ impl ClientArgs {
             let ready = roots.clone().find(|root| root.stream("/-/ready").is_ok());
             return ready.or_else(|| roots.clone().next()).context("that network has no root on this machine");
         }
+        let token = self.token()?;
+        let client = self.connect_as(&token)?;
+        Ok(if depots_part(&token) != token && client.is_at_depot()? { client.for_depot() } else { client })
+    }
+
+    pub fn token(&self) -> anyhow::Result<String> {
         let token = match &self.token_file {
             Some(path) => fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?,
             None => std::env::var(TOKEN_VARIABLE)
                 .ok()
                 .with_context(|| format!("no token: give --token-file or set {TOKEN_VARIABLE}"))?,
         };
+        Ok(token.trim().into())
+    }
+
+    pub fn connect_as(&self, token: &str) -> anyhow::Result<Client> {
         let url = self.url.as_deref().unwrap_or(DEFAULT_URL);
         let authorities = match &self.http_ca {
             Some(path) => read_authorities(path)?,
             None if url.starts_with("http:") => public_authorities(),
             None => system_authorities(),
         };
-        let (token, client) = (token.trim(), Client::trusting(url, token.trim(), authorities));
-        Ok(if depots_part(token) != token && client.is_at_depot()? { client.for_depot() } else { client })
+        Ok(Client::trusting(url, token, authorities))
     }
 }

@@ -4,7 +4,7 @@
 
 mod alarms;
 mod answers;
-mod archive;
+pub(super) mod archive;
 mod audit;
 pub mod backup;
 mod catalog;

@@ -123,7 +123,8 @@ pub fn run(Args { node, hubs, retention, believe_unsigned_to, mqtt, siren }: Arg
                 let identity = dialer.identity.clone();
                 tokio::spawn(renew_own(dialer, hubs));
                 let dead_letters = DeadLetters::new(&node.data);
-                let routes = api::router(handle.clone(), dead_letters.clone()).merge(super::page::router(true));
+                let routes = api::router(handle.clone(), dead_letters.clone())
+                    .merge(super::page::router(super::page::Host::Depot));
                 siren::start(siren, &handle, broker.as_ref())?;
                 if let Some(broker) = broker {
                     tokio::spawn(mqtt::subscribe(broker, handle.clone(), dead_letters, &node.data)?);

@@ -61,6 +61,7 @@ use self::peers::Peers;
 use self::registrar::Registrar;
 use self::succession::{Founding, Succession};
 use self::vault::Vault;
+use super::page::Host;
 use crate::enrolment::Desk;
 use crate::http::{self, Server};
 use crate::link::{Links, Listener, Remote};
@@ -117,6 +118,9 @@ pub struct Args {
     /// Where operators reach the page, for the links in alerts. [default: this root's --http address]
     #[arg(long, value_name = "URL", value_parser = alarms::parse_page_url)]
     page_url: Option<String>,
+    /// Where browsers reach a `tiertrack reader`, for the page's reports and records.
+    #[arg(long, value_name = "URL", value_parser = crate::client::parse_url)]
+    reader: Option<reqwest::Url>,
     // Gets a group going again when too few roots can prove that their disks are current. The time saved was not
     // measured. Off because an old disk that votes can undo committed changes. Turn it on for one start, when you know
     // that the disk was not put back. See journal/old-disks.md and journal/bugs/root-reboot-with-one-down.md.
@@ -252,7 +256,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         Succession { founding, vault: vault.clone(), trusts_disk: args.trust_disk, has_word: Arc::default() };
     let leadership = consensus
         .spawn(Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), succession }.run());
-    let routes = api::router(root.clone(), registry).merge(super::page::router(false));
+    let routes = api::router(root.clone(), registry).merge(super::page::router(Host::Root { reader: args.reader }));
     duties.spawn(server.serve(http::unready_if_damaged(routes, dialer.identity.clone())));
     duties.spawn(root.clone().log_trouble());
     duties.spawn(root.clone().try_others_changes(group.consultations()));

@@ -1,10 +1,11 @@
 //! The commands that read the archive. They need no running node, though they can say more when given a root.
 
+pub mod asker;
 pub mod questions;
 pub mod record;
 pub mod report;
 mod shortfalls;
-mod signers;
+pub mod signers;
 mod uploads;
 mod verify;
 
@@ -13,8 +14,9 @@ use std::ops::Range;
 
 use anyhow::ensure;
 use tiertrack_archive::{Archive, Location};
-use tiertrack_query::Time;
+use tiertrack_query::{Time, Zone};
 
+use self::asker::{Asker, Manner, Refusal};
 use self::signers::SignerArgs;
 use super::{ClientArgs, escape};
 use crate::client::{self, Client};
@@ -39,7 +41,7 @@ struct ArchiveArgs {
     signers: SignerArgs,
 }
 
-const STATUS: &str = "/api/v1/status";
+pub const STATUS: &str = "/api/v1/status";
 
 impl ArchiveArgs {
     /// The archive must stay readable while the roots are down, so a root that fails is only remarked on.
@@ -47,6 +49,15 @@ impl ArchiveArgs {
         let remark = |error: &_| eprintln!("The root cannot say whose signatures to check: {error}.");
         let status = root.and_then(|root| root.get(STATUS).inspect_err(remark).ok());
         self.signers.guard(Archive::open(&self.archive)?, status.filter(|it| it["authorities"].is_string()))
+    }
+
+    fn asker(&self, root: Option<Client>) -> anyhow::Result<Asker> {
+        Ok(Asker {
+            location: self.archive.clone(),
+            archive: self.open(root.as_ref())?,
+            root,
+            manner: Manner::AtTerminal,
+        })
     }
 }
 
@@ -69,19 +80,59 @@ pub(super) struct Period {
 impl Period {
     pub fn range(&self) -> anyhow::Result<Range<Time>> {
         let range = self.from.unwrap_or(0)..self.to.map_or(Time::MAX, |to| to + 1);
-        ensure!(!range.is_empty(), "--from is later than --to");
+        ensure!(!range.is_empty(), Refusal::Mistaken("--from is later than --to".into()));
         Ok(range)
     }
 }
 
+/// The same in a time zone.
+#[derive(clap::Args)]
+struct LocalPeriod {
+    /// The earliest time of a reading: 2027-01-04, 2027-01-04T09:30:00.000Z, or Unix milliseconds.
+    #[arg(long, value_name = "TIME")]
+    from: Option<String>,
+    /// The latest time of a reading. A date alone means the midnight with which it starts.
+    #[arg(long, value_name = "TIME")]
+    to: Option<String>,
+    /// The time zone of the times that are written, and of a --from or --to that has no offset.
+    #[arg(long, default_value = "UTC", value_parser = NamedZone::parse)]
+    zone: NamedZone,
+}
+
+#[derive(Clone)]
+struct NamedZone {
+    name: String,
+    zone: Zone,
+}
+
+impl NamedZone {
+    fn parse(name: &str) -> Result<NamedZone, String> {
+        Ok(NamedZone { name: name.trim().into(), zone: Zone::named(name)? })
+    }
+}
+
+impl LocalPeriod {
+    fn read(&self) -> Result<Period, Refusal> {
+        let read =
+            |option, text: &Option<String>| text.as_ref().map(|it| time_in(self.zone.zone, option, it)).transpose();
+        Ok(Period { from: read("--from", &self.from)?, to: read("--to", &self.to)? })
+    }
+}
+
+fn time_in(zone: Zone, option: &str, text: &str) -> Result<Time, Refusal> {
+    utc::parse_in(zone, text).map_err(|fix| Refusal::Mistaken(format!("{option} is {text:?}; {fix}")))
+}
+
 /// The depots that the roots have these sensors at. The archive knows of a move only once the new depot has stored a reading.
-fn homes(root: Option<&Client>, sensors: &[String]) -> BTreeMap<String, String> {
+fn homes(asker: &Asker, sensors: &[String]) -> BTreeMap<String, String> {
     let mut homes = BTreeMap::new();
-    for (root, sensor) in root.into_iter().cycle().zip(sensors) {
+    for (root, sensor) in asker.root.iter().cycle().zip(sensors) {
         match root.get(&format!("/api/v1/history?sensor={}&from=0&to=0&points=1", escape(sensor))) {
             Ok(history) => homes.extend(history["depot"].as_str().map(|depot| (sensor.clone(), depot.to_owned()))),
             Err(client::Error::Refused { status: 404, .. }) => {}
-            Err(error) => eprintln!("The root cannot say whether {sensor} has moved to another depot: {error}."),
+            Err(error) => {
+                asker.note(format!("The root cannot say whether {sensor} has moved to another depot: {error}."))
+            }
         }
     }
     homes

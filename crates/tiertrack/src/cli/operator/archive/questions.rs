@@ -1,28 +1,27 @@
 //! `tiertrack ask`, `rules test` and `export parquet`: the commands that read a whole fleet's past.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::path::PathBuf;
 
-use anyhow::{Error, ensure};
+use anyhow::ensure;
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
 use tiertrack_archive::{Archive, Findings, Scanner, Wanted};
-use tiertrack_ask::{Excursion, Exported, Question};
+use tiertrack_ask::{Answer, Excursion, Exported, Question};
 use tiertrack_intake::parse::Thousandths;
 use tiertrack_query::{Every, Field, RuleText, Time, Zone};
 
-use super::{ArchiveArgs, any_root, block_on, shortfalls, stretch, uploads};
+use super::asker::{Asker, Refusal};
+use super::{ArchiveArgs, any_root, block_on, shortfalls, stretch, time_in, uploads};
 use crate::cli::operator::ClientArgs;
 use crate::cli::operator::text::some_of;
-use crate::client::Client;
 use crate::sheet;
 use crate::utc::{self, rfc3339};
 
 #[derive(clap::Args)]
 struct Past {
-    #[command(flatten)]
-    archive: ArchiveArgs,
     /// The earliest time of a reading: 2027-01-04, 2027-01-04T09:30:00.000Z, or Unix milliseconds.
     #[arg(long, value_name = "TIME")]
     from: String,
@@ -33,6 +32,16 @@ struct Past {
 
 #[derive(clap::Args)]
 pub struct AskArgs {
+    #[command(flatten)]
+    asked: Asked,
+    #[command(flatten)]
+    archive: ArchiveArgs,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(clap::Args)]
+pub struct Asked {
     /// A query over `readings`. It needs no bound, and may have any ORDER BY and LIMIT.
     sql: String,
     #[command(flatten)]
@@ -43,8 +52,6 @@ pub struct AskArgs {
     /// The time zone of windows, of local hours, and of a --from or --to that has no offset.
     #[arg(long, default_value = "UTC", value_parser = Zone::named)]
     zone: Zone,
-    #[command(flatten)]
-    client: ClientArgs,
 }
 
 #[derive(clap::Args)]
@@ -56,6 +63,8 @@ pub struct RuleArgs {
     #[arg(long = "for", value_name = "LENGTH")]
     held_for: String,
     #[command(flatten)]
+    archive: ArchiveArgs,
+    #[command(flatten)]
     past: Past,
 }
 
@@ -65,37 +74,86 @@ pub struct ParquetArgs {
     #[arg(value_name = "DIR")]
     folder: PathBuf,
     #[command(flatten)]
+    archive: ArchiveArgs,
+    #[command(flatten)]
     past: Past,
     #[command(flatten)]
     client: ClientArgs,
 }
 
-pub fn ask(AskArgs { sql, past, every, zone, client }: AskArgs) -> anyhow::Result<()> {
-    let every = every.map(|text| Every::parse(&text, zone)).transpose().map_err(Error::msg)?;
-    let question = Question { sql: &sql, period: past.period(zone, every)?, every, zone };
-    let root = any_root(&client);
-    let answer =
-        past.read(root.as_ref(), async |scanner, progress| tiertrack_ask::ask(scanner, &question, progress).await)?;
-    let mut csv = csv::Writer::from_writer(io::stdout().lock());
-    let own = every.map(|_| "window");
-    csv.write_record(own.map(String::from).into_iter().chain(sheet::headings(answer.headings(), own.as_slice())))?;
-    for (window, fields) in answer.rows() {
-        let fields = fields.into_iter().map(|field| match field {
-            Field::Null => String::new(),
-            Field::Number(number) => number.to_string(),
-            Field::Text(text) => sheet::text(text).into(),
-        });
-        csv.write_record(window.map(|start| utc::in_zone(start, zone)).into_iter().chain(fields))?;
-    }
-    csv.flush()?;
-    past.remark_on(root.as_ref(), &answer.findings, &question.period)
+pub fn ask(AskArgs { asked, archive, client }: AskArgs) -> anyhow::Result<()> {
+    let asker = archive.asker(any_root(&client))?;
+    let table = asked.answer(&asker)?;
+    table.write_csv(io::stdout().lock())?;
+    table.remark_on(&asker)
 }
 
-pub fn try_rule(RuleArgs { when, held_for, past }: RuleArgs, client: ClientArgs) -> anyhow::Result<()> {
+impl Asked {
+    pub fn answer(&self, asker: &Asker) -> anyhow::Result<Table> {
+        let Asked { sql, past, every, zone } = self;
+        let every = every.as_ref().map(|text| Every::parse(text, *zone)).transpose().map_err(Refusal::Mistaken)?;
+        let question = Question { sql, period: past.period(*zone, every)?, every, zone: *zone };
+        let answer = read(asker, async |scanner, progress| {
+            tiertrack_ask::ask(scanner, &question, |subject| asker.may_see(subject), progress).await
+        })?;
+        Ok(Table { answer, period: question.period, zone: *zone, own_column: every.map(|_| "window") })
+    }
+}
+
+pub struct Table {
+    answer: Answer,
+    period: Range<Time>,
+    zone: Zone,
+    own_column: Option<&'static str>,
+}
+
+impl Table {
+    pub fn remark_on(&self, asker: &Asker) -> anyhow::Result<()> {
+        remark_on(asker, &self.answer.findings, &self.period)
+    }
+
+    pub fn columns(&self) -> Vec<String> {
+        let own = self.own_column.map(String::from);
+        own.into_iter().chain(sheet::headings(self.answer.headings(), self.own_column.as_slice())).collect()
+    }
+
+    pub fn write_csv(&self, out: impl Write) -> anyhow::Result<()> {
+        let mut csv = csv::Writer::from_writer(out);
+        csv.write_record(self.columns())?;
+        for (window, fields) in self.answer.rows() {
+            let fields = fields.into_iter().map(|field| match field {
+                Field::Null => String::new(),
+                Field::Number(number) => number.to_string(),
+                Field::Text(text) => sheet::text(text).into(),
+            });
+            csv.write_record(window.map(|start| utc::in_zone(start, self.zone)).into_iter().chain(fields))?;
+        }
+        Ok(csv.flush()?)
+    }
+}
+
+/// As a list of rows, each with its values by column.
+impl Serialize for Table {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let columns = self.columns();
+        serializer.collect_seq(self.answer.rows().map(|(window, fields)| {
+            let fields = fields.into_iter().map(|field| match field {
+                Field::Null => serde_json::Value::Null,
+                // A count is written without a fraction, as in the CSV.
+                Field::Number(number) => number.to_string().parse().unwrap_or_default(),
+                Field::Text(text) => text.into(),
+            });
+            let window = window.map(|start| utc::in_zone(start, self.zone).into());
+            serde_json::Map::from_iter(columns.iter().cloned().zip(window.into_iter().chain(fields)))
+        }))
+    }
+}
+
+pub fn try_rule(RuleArgs { when, held_for, archive, past }: RuleArgs, client: ClientArgs) -> anyhow::Result<()> {
     let rule: RuleText = serde_json::from_value(serde_json::json!({ "when": when, "for": held_for }))?;
     let period = past.period(Zone::UTC, None)?;
-    let root = any_root(&client);
-    let (found, findings) = past.read(root.as_ref(), async |scanner, progress| {
+    let asker = archive.asker(any_root(&client))?;
+    let (found, findings) = read(&asker, async |scanner, progress| {
         tiertrack_ask::try_rule(scanner, &rule, period.clone(), progress).await
     })?;
     let mut csv = csv::Writer::from_writer(io::stdout().lock());
@@ -112,13 +170,13 @@ pub fn try_rule(RuleArgs { when, held_for, past }: RuleArgs, client: ClientArgs)
         ])?;
     }
     csv.flush()?;
-    past.remark_on(root.as_ref(), &findings, &period)
+    remark_on(&asker, &findings, &period)
 }
 
-pub fn export_parquet(ParquetArgs { folder, past, client }: ParquetArgs) -> anyhow::Result<()> {
+pub fn export_parquet(ParquetArgs { folder, archive, past, client }: ParquetArgs) -> anyhow::Result<()> {
     let asked = past.period(Zone::UTC, None)?;
-    let root = any_root(&client);
-    let Exported { days, period, findings } = past.read(root.as_ref(), async |scanner, progress| {
+    let asker = archive.asker(any_root(&client))?;
+    let Exported { days, period, findings } = read(&asker, async |scanner, progress| {
         tiertrack_ask::export_parquet(scanner, &folder, asked.clone(), progress).await
     })?;
     if period != asked {
@@ -126,73 +184,67 @@ pub fn export_parquet(ParquetArgs { folder, past, client }: ParquetArgs) -> anyh
         eprintln!("The period overlaps a part of an earlier export, so all readings {times} were exported.");
     }
     eprintln!("Wrote {} readings to {}. Days: {days}.", HumanCount(findings.readings), folder.display());
-    past.remark_on(root.as_ref(), &findings, &period)
+    remark_on(&asker, &findings, &period)
 }
 
 impl Past {
     fn period(&self, zone: Zone, every: Option<Every>) -> anyhow::Result<Range<Time>> {
-        let read = |option, text: &str| {
-            crate::utc::parse_in(zone, text).map_err(|fix| Error::msg(format!("{option} is {text:?}; {fix}")))
-        };
-        let (from, to) = (read("--from", &self.from)?, read("--to", &self.to)?);
-        let days = Every::parse("1d", zone).map_err(Error::msg)?;
+        let (from, to) = (time_in(zone, "--from", &self.from)?, time_in(zone, "--to", &self.to)?);
+        let days = Every::parse("1d", zone).map_err(Refusal::Mistaken)?;
         let begins_another = every.into_iter().chain([days]).any(|every| every.start_of(to) == to);
         let period = from..to + Time::from(!begins_another);
-        ensure!(!period.is_empty(), "--to must be later than --from; for one day, give the next as --to");
+        let fix = "--to must be later than --from; for one day, give the next as --to";
+        ensure!(!period.is_empty(), Refusal::Mistaken(fix.into()));
         Ok(period)
-    }
-
-    /// Shows progress on standard error, if that is a terminal.
-    fn read<T>(
-        &self,
-        root: Option<&Client>,
-        work: impl AsyncFnOnce(&Scanner, &dyn Fn(f64)) -> tiertrack_ask::Result<T>,
-    ) -> anyhow::Result<T> {
-        let archive = self.archive.open(root)?;
-        let bar = ProgressBar::new(1000).with_finish(ProgressFinish::AndClear);
-        bar.set_style(ProgressStyle::with_template("Reading the archive {wide_bar} {percent}%, {eta} left")?);
-        bar.tick();
-        crate::heap::keep_pages();
-        block_on(async {
-            let scanner = archive.scanner().await?;
-            Ok(work(&scanner, &|done| bar.set_position((1000.0 * done) as u64)).await?)
-        })
-    }
-
-    /// Says what the result may lack.
-    fn remark_on(&self, root: Option<&Client>, findings: &Findings, period: &Range<Time>) -> anyhow::Result<()> {
-        shortfalls::tell_of(&findings.depots);
-        remark_on_readings(findings);
-        uploads::tell_of_fleet(root, findings);
-        shortfalls::remark_on_labels(&findings.unlabelled).into_iter().for_each(|remark| eprintln!("{remark}"));
-        block_on(async {
-            let archive = Archive::open(&self.archive.archive)?;
-            let aftermath = archive.aftermath(findings.depots.keys().map(|it| &**it), period).await?;
-            shortfalls::tell_of_pending(&aftermath, |name| findings.sensors.values().any(|own| own.contains(name)));
-            let doubted = aftermath.with_losses.iter().filter_map(|depot| findings.sensors.get(&**depot)).flatten();
-            let doubted = BTreeSet::from_iter(doubted.map(|name| name.to_string()));
-            if doubted.is_empty() {
-                return Ok(());
-            }
-            let selection = archive.select(Wanted::Sensors(doubted.clone()), period.clone()).await?;
-            shortfalls::tell_of_lost_uploads(&selection.with_later_losses().await, &doubted).await
-        })
     }
 }
 
-fn remark_on_readings(Findings { readings, is_migrated, undescribed, .. }: &Findings) {
+/// Shows progress on standard error, if that is a terminal.
+fn read<T>(
+    asker: &Asker,
+    work: impl AsyncFnOnce(&Scanner, &dyn Fn(f64)) -> tiertrack_ask::Result<T>,
+) -> anyhow::Result<T> {
+    let bar = ProgressBar::new(1000).with_finish(ProgressFinish::AndClear);
+    bar.set_style(ProgressStyle::with_template("Reading the archive {wide_bar} {percent}%, {eta} left")?);
+    bar.tick();
+    crate::heap::keep_pages();
+    block_on(async {
+        let scanner = asker.archive.scanner().await?;
+        Ok(work(&scanner, &|done| bar.set_position((1000.0 * done) as u64)).await?)
+    })
+}
+
+/// Says what the result may lack.
+fn remark_on(asker: &Asker, findings: &Findings, period: &Range<Time>) -> anyhow::Result<()> {
+    shortfalls::tell_of(asker, &findings.depots);
+    remark_on_readings(asker, findings);
+    uploads::tell_of_fleet(asker, findings);
+    shortfalls::tell_of_labels(asker, &findings.unlabelled)?;
+    block_on(async {
+        let archive = Archive::open(&asker.location)?;
+        let aftermath = archive.aftermath(findings.depots.keys().map(|it| &**it), period).await?;
+        shortfalls::tell_of_pending(asker, &aftermath, |name| findings.sensors.values().any(|own| own.contains(name)));
+        let doubted = aftermath.with_losses.iter().filter_map(|depot| findings.sensors.get(&**depot)).flatten();
+        let doubted = BTreeSet::from_iter(doubted.map(|name| name.to_string()));
+        if doubted.is_empty() {
+            return Ok(());
+        }
+        let selection = archive.select(Wanted::Sensors(doubted.clone()), period.clone()).await?;
+        shortfalls::tell_of_lost_uploads(asker, &selection.with_later_losses().await, &doubted).await
+    })
+}
+
+fn remark_on_readings(asker: &Asker, Findings { readings, is_migrated, undescribed, .. }: &Findings) {
     if *readings == 0 {
-        eprintln!("The archive has no readings of that period from any sensor that could count.");
+        asker.note("The archive has no readings of that period from any sensor that could count.");
     }
     if *is_migrated {
-        eprintln!(
-            "Readings that a release before 0.4 archived have the labels that their sensors had at the migration."
+        asker.note(
+            "Readings that a release before 0.4 archived have the labels that their sensors had at the migration.",
         );
     }
     if !undescribed.is_empty() {
-        eprintln!(
-            "The archive has no labels for {}, so they are taken to be empty.",
-            some_of(&Vec::from_iter(undescribed))
-        );
+        let names = some_of(&Vec::from_iter(undescribed));
+        asker.note(format!("The archive has no labels for {names}, so they are taken to be empty."));
     }
 }

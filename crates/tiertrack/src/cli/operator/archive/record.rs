@@ -6,99 +6,164 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::TryStreamExt;
-use tiertrack_archive::{Point, Ranges, Wanted};
+use tiertrack_archive::{Life, Point, Ranges, Row, Selection, Wanted};
 use tiertrack_intake::parse::Thousandths;
 use tiertrack_protocol::inquiry::LONGEST_HISTORY;
-use tiertrack_query::Time;
+use tiertrack_query::{Time, Zone};
 
-use super::{ArchiveArgs, Period, any_root, block_on, homes, shortfalls, uploads};
+use super::asker::{Asker, Refusal};
+use super::{ArchiveArgs, LocalPeriod, any_root, block_on, homes, shortfalls, uploads};
 use crate::cli::operator::ClientArgs;
 use crate::sheet;
-use crate::utc::Rfc3339;
+use crate::utc::InZone;
 
 #[derive(clap::Args)]
 pub struct Args {
-    sensor: String,
+    #[command(flatten)]
+    asked: Asked,
     #[command(flatten)]
     archive: ArchiveArgs,
-    #[command(flatten)]
-    period: Period,
-    /// Add the columns depot, logged_at and fleet: where each reading counted, its log time, and the version of the fleet then.
-    #[arg(long)]
-    logged: bool,
     #[command(flatten)]
     client: ClientArgs,
 }
 
-pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Result<()> {
-    let (has_end, period) = (period.to.is_some(), period.range()?);
-    let root = any_root(&client);
-    let archive = archive.open(root.as_ref())?;
-    let homes = homes(root.as_ref(), std::slice::from_ref(&sensor));
-    block_on(async {
-        let wanted = Wanted::Sensors([sensor.clone()].into());
-        let selection = archive.select_with_homes(wanted, period.clone(), homes).await?;
-        let selection = selection.with_later_losses().await;
-        let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-        let (mut is_empty, mut waits) = (true, LongestWaits::starting_at(period.start));
-        let mut print = |out: &mut BufWriter<_>, Point { time, value }| {
-            is_empty = false;
-            waits.add(time);
-            write!(out, "{},{}", Rfc3339(time), Thousandths(value))
+#[derive(clap::Args)]
+pub struct Asked {
+    sensor: String,
+    #[command(flatten)]
+    period: LocalPeriod,
+    /// Add the columns depot, logged_at and fleet: where each reading counted, its log time, and the version of the fleet then.
+    #[arg(long)]
+    logged: bool,
+}
+
+pub fn run(Args { asked, archive, client }: Args) -> anyhow::Result<()> {
+    asked.write(&archive.asker(any_root(&client))?, io::stdout().lock())
+}
+
+impl Asked {
+    pub fn write(&self, asker: &Asker, out: impl Write) -> anyhow::Result<()> {
+        let (Asker { archive, .. }, sensor, given) = (asker, &self.sensor, self.period.read()?);
+        let (period, homes) = (given.range()?, homes(asker, std::slice::from_ref(sensor)));
+        let is_in_fleet = !homes.is_empty();
+        block_on(async {
+            let is_narrowed = !asker.only().is_all();
+            let stored = if is_narrowed { Some(archive.stored_versions().await?) } else { None };
+            let wanted = Wanted::Sensors([sensor.clone()].into());
+            let selection = archive.select_with_homes(wanted, period.clone(), homes).await?.with_later_losses().await;
+            let life = match self.logged || is_narrowed {
+                true => Some(archive.fleet_history(|name| name == sensor).await?.remove(sensor)),
+                false => None,
+            };
+            let life = life.map(|it| it.unwrap_or_else(|| Life::unknown(sensor)));
+            let is_archived = selection.coverage_of(sensor).next().is_some();
+            let is_theirs = life.as_ref().map_or(is_archived, |it| it.subjects.iter().any(|it| asker.may_see(it)));
+            if !(asker.is_at_terminal() || is_in_fleet || is_theirs) {
+                return Err(Refusal::NotFound(format!("there is no sensor named {sensor}")).into());
+            }
+            if let Some(stored) = stored {
+                let depots = selection.coverage_of(sensor).map(|it| it.0).collect();
+                shortfalls::tell_of_labels(
+                    asker,
+                    &stored.lack(&archive.logged_versions(Some(depots), &period).await?),
+                )?;
+            }
+
+            let (out, zone) = (BufWriter::with_capacity(1 << 16, out), self.period.zone.zone);
+            let mut sheet = Sheet { out, zone, is_empty: true, waits: LongestWaits::starting_at(period.start) };
+            match life {
+                Some(life) => sheet.write_rows(asker, &selection, &life, self.logged).await?,
+                None => sheet.write_readings(&selection, sensor).await?,
+            }
+            sheet.out.flush()?;
+            if sheet.is_empty {
+                asker.note(format!("The archive has no readings of {sensor} in that period."));
+            }
+            if !is_archived {
+                asker.lack("It has none at any other time either, so it cannot tell whether some were lost.");
+            }
+            // What follows the archive's reach is remarked on below.
+            sheet.waits.add(period.end.min(selection.doubts(sensor).reach));
+            uploads::are_filled(asker, sensor, &sheet.waits.longest);
+            shortfalls::tell_of_lost_uploads(asker, &selection, [sensor]).await?;
+            shortfalls::tell_of_pending(asker, &selection.aftermath().await?, |name| name == sensor);
+            let mut depots = selection.shortfalls(sensor).await?;
+            if given.to.is_none() {
+                // The record ends where the archive does, but one of its depots may owe a part of that.
+                let archived = Ranges::of(-1, depots.values().map(|it| it.known_to).fold(-1, i64::max));
+                for (depot, shortfall) in &mut depots {
+                    let owed = shortfall.missing.within(&archived);
+                    if owed.is_empty() && !shortfall.missing.is_empty() && shortfall.known_to < period.start {
+                        asker.lack(format!("What {depot} logged then is not archived yet, or is missing."));
+                    }
+                    shortfall.missing = owed;
+                }
+            }
+            shortfalls::tell_of(asker, &depots);
+            Ok(())
+        })
+    }
+}
+
+struct Sheet<W: Write> {
+    out: BufWriter<W>,
+    zone: Zone,
+    is_empty: bool,
+    waits: LongestWaits,
+}
+
+impl<W: Write> Sheet<W> {
+    fn begin_line(&mut self, Point { time, value }: Point) -> io::Result<()> {
+        self.is_empty = false;
+        self.waits.add(time);
+        write!(self.out, "{},{}", InZone(time, self.zone), Thousandths(value))
+    }
+
+    async fn write_readings(&mut self, selection: &Selection, sensor: &str) -> anyhow::Result<()> {
+        writeln!(self.out, "time,value")?;
+        let mut readings = pin!(selection.readings(sensor));
+        while let Some(points) = readings.try_next().await? {
+            points.into_iter().try_for_each(|point| self.begin_line(point).and_then(|()| writeln!(self.out)))?;
+        }
+        Ok(())
+    }
+
+    /// It is slower, since it finds where and when each was logged.
+    async fn write_rows(
+        &mut self,
+        asker: &Asker,
+        selection: &Selection,
+        life: &Life,
+        logged: bool,
+    ) -> anyhow::Result<()> {
+        writeln!(self.out, "time,value{}", if logged { ",depot,logged_at,fleet" } else { "" })?;
+        let is_shown = Vec::from_iter(life.subjects.iter().map(|it| asker.may_see(it)));
+        let may_see = |row: &Row| match asker.only().is_all() {
+            true => Ok(true),
+            false => life.subject_of(row).map(|it| is_shown[it]).ok_or_else(Refusal::unknown_labels),
         };
-        if logged {
-            let life = archive.fleet_history(|name| name == sensor).await?.remove(&sensor);
-            let life = life.unwrap_or_else(|| tiertrack_archive::Life::unknown(&sensor));
-            writeln!(out, "time,value,depot,logged_at,fleet")?;
-            let (mut rows, mut depot) = (pin!(selection.rows(&sensor)), (Arc::from(""), String::new()));
-            while let Some(rows) = rows.try_next().await? {
-                for row in rows {
+        let (mut rows, mut depot) = (pin!(selection.rows(&life.name)), (Arc::from(""), String::new()));
+        while let Some(rows) = rows.try_next().await? {
+            for row in rows {
+                if !may_see(&row)? {
+                    self.waits.add(row.point.time);
+                    continue;
+                }
+                self.begin_line(row.point)?;
+                if logged {
                     if row.depot != depot.0 {
                         depot = (row.depot.clone(), csv_field(&row.depot)?);
                     }
-                    print(&mut out, row.point)?;
-                    write!(out, ",{},", depot.1)?;
-                    row.logged_at.map_or(Ok(()), |time| write!(out, "{}", Rfc3339(time)))?;
-                    write!(out, ",")?;
-                    life.fleet_of(&row).map_or(Ok(()), |fleet| write!(out, "{fleet}"))?;
-                    writeln!(out)?;
+                    write!(self.out, ",{},", depot.1)?;
+                    row.logged_at.map_or(Ok(()), |time| write!(self.out, "{}", InZone(time, self.zone)))?;
+                    write!(self.out, ",")?;
+                    life.fleet_of(&row).map_or(Ok(()), |fleet| write!(self.out, "{fleet}"))?;
                 }
-            }
-        } else {
-            writeln!(out, "time,value")?;
-            let mut readings = pin!(selection.readings(&sensor));
-            while let Some(points) = readings.try_next().await? {
-                points.into_iter().try_for_each(|point| print(&mut out, point).and_then(|()| writeln!(out)))?;
+                writeln!(self.out)?;
             }
         }
-        out.flush()?;
-
-        if is_empty {
-            eprintln!("The archive has no readings of {sensor} in that period.");
-        }
-        if selection.coverage_of(&sensor).next().is_none() {
-            eprintln!("It has none at any other time either, so it cannot tell whether some were lost.");
-        }
-        // What follows the archive's reach is remarked on below.
-        waits.add(period.end.min(selection.doubts(&sensor).reach));
-        uploads::are_filled(root.as_ref(), &sensor, &waits.longest);
-        shortfalls::tell_of_lost_uploads(&selection, [&sensor]).await?;
-        shortfalls::tell_of_pending(&selection.aftermath().await?, |name| name == sensor);
-        let mut depots = selection.shortfalls(&sensor).await?;
-        if !has_end {
-            // The record ends where the archive does, but one of its depots may owe a part of that.
-            let archived = Ranges::of(-1, depots.values().map(|it| it.known_to).fold(-1, i64::max));
-            for (depot, shortfall) in &mut depots {
-                let owed = shortfall.missing.within(&archived);
-                if owed.is_empty() && !shortfall.missing.is_empty() && shortfall.known_to < period.start {
-                    eprintln!("What {depot} logged then is not archived yet, or is missing.");
-                }
-                shortfall.missing = owed;
-            }
-        }
-        shortfalls::tell_of(&depots);
         Ok(())
-    })
+    }
 }
 
 /// The stretches without a reading in which an upload would most likely belong.

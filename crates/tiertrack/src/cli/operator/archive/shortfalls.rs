@@ -5,33 +5,42 @@ use std::sync::Arc;
 
 use tiertrack_archive::{Aftermath, Selection, Shortfall, Unlabelled};
 
+use super::asker::{Asker, Refusal};
 use super::stretch;
 use crate::cli::operator::text::some_of;
 
-pub fn tell_of(depots: &BTreeMap<Arc<str>, Shortfall>) {
-    remarks(depots).iter().for_each(|remark| eprintln!("{remark}"));
+pub fn tell_of(asker: &Asker, depots: &BTreeMap<Arc<str>, Shortfall>) {
+    remarks(depots).into_iter().for_each(|remark| asker.lack(remark));
 }
 
-pub fn remark_on_labels(depots: &Unlabelled) -> Option<String> {
-    let times = depots.values().filter_map(|it| it.span()).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
-    Some(format!(
+/// Gives the remark that it makes, if any. One who sees only some labels is refused instead, since those readings may be another's.
+pub fn tell_of_labels(asker: &Asker, depots: &Unlabelled) -> Result<Option<String>, Refusal> {
+    let times = depots.values().filter_map(|it| it.span()).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+    let Some(times) = times else { return Ok(None) };
+    if !asker.only().is_all() {
+        return Err(Refusal::unknown_labels());
+    }
+    let remark = format!(
         "At least what {} logged {} is under a change of fleet that the archive lacks, so it may be taken for other labels than its own.",
         some_of(&Vec::from_iter(depots.keys())),
         stretch(times)
-    ))
+    );
+    asker.lack(&remark);
+    Ok(Some(remark))
 }
 
-pub fn tell_of_pending(aftermath: &Aftermath, is_meant: impl Fn(&str) -> bool) {
+pub fn tell_of_pending(asker: &Asker, aftermath: &Aftermath, is_meant: impl Fn(&str) -> bool) {
     for (sensor, depots) in aftermath.pending.iter().filter(|it| is_meant(it.0)) {
         for (depot, times) in depots {
             let Some((first, &last)) = times.first().zip(times.last()) else { continue };
             let (count, times) = (times.len(), stretch((first - 1, last)));
-            eprintln!("{count} readings of {sensor} {times} are pending at {depot}, and are left out.");
+            asker.lack(format!("{count} readings of {sensor} {times} are pending at {depot}, and are left out."));
         }
     }
 }
 
 pub async fn tell_of_lost_uploads(
+    asker: &Asker,
     selection: &Selection,
     sensors: impl IntoIterator<Item = &String>,
 ) -> anyhow::Result<()> {
@@ -40,11 +49,11 @@ pub async fn tell_of_lost_uploads(
         selection.lost_upload(sensor).await?.into_iter().for_each(|times| lost.entry(times).or_default().push(sensor));
     }
     for (times, names) in lost {
-        eprintln!(
+        asker.lack(format!(
             "Readings of {} {} may have been uploaded late, in a stretch that is lost.",
             names.join(", "),
             stretch(times)
-        );
+        ));
     }
     Ok(())
 }

@@ -13,7 +13,7 @@ use tiertrack_records::proof::Run;
 use crate::pki::Auditor;
 use crate::utc;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct SignerArgs {
     /// The ca.pem of an authority whose depots have signed the archive. A root gives those that it has had. With neither, no signature is checked.
     #[arg(long = "ca", value_name = "FILE")]

@@ -7,10 +7,10 @@ use tiertrack_archive::Findings;
 use tiertrack_protocol::inquiry::{History, LONGEST_HISTORY};
 use tiertrack_query::Time;
 
+use super::asker::Asker;
 use super::stretch;
 use crate::cli::operator::escape;
 use crate::cli::operator::text::some_of;
-use crate::client::Client;
 
 /// For one sensor. Each goes over its depot's link.
 const MOST_QUESTIONS: usize = 8;
@@ -27,9 +27,9 @@ pub enum Filled {
 
 /// For each gap between two times, whether the sensor's depot has a reading in it. The longest are asked about first, from their ends back.
 /// It remarks on each that has.
-pub fn are_filled(root: Option<&Client>, sensor: &str, gaps: &[Range<Time>]) -> Vec<Filled> {
+pub fn are_filled(asker: &Asker, sensor: &str, gaps: &[Range<Time>]) -> Vec<Filled> {
     let mut found = vec![Filled::Unknown; gaps.len()];
-    let Some(root) = root else { return found };
+    let Some(root) = &asker.root else { return found };
     let (mut order, mut questions) = (Vec::from_iter(0..gaps.len()), 0..MOST_QUESTIONS);
     order.sort_by_key(|&no| Reverse(gaps[no].end - gaps[no].start));
     'asking: for no in order {
@@ -48,30 +48,30 @@ pub fn are_filled(root: Option<&Client>, sensor: &str, gaps: &[Range<Time>]) -> 
     }
     let filled = gaps.iter().zip(&found).filter(|it| *it.1 == Filled::Yes);
     for (gap, _) in filled {
-        eprintln!(
+        asker.lack(format!(
             "Readings of {sensor} {} have been logged, and are not archived yet.",
             stretch((gap.start, gap.end - 1))
-        );
+        ));
     }
     found
 }
 
 /// The same for the sensors with the longest waits in a scan. It also names those that it has been told nothing of.
-pub fn tell_of_fleet(root: Option<&Client>, Findings { long_waits, .. }: &Findings) {
-    if root.is_none() {
+pub fn tell_of_fleet(asker: &Asker, Findings { long_waits, .. }: &Findings) {
+    if asker.root.is_none() {
         return;
     }
     let mut found = std::thread::scope(|scope| {
-        let ask = |no: usize| scope.spawn(move || are_filled(root, &long_waits[no].0, &[long_waits[no].1.clone()])[0]);
+        let ask = |no: usize| scope.spawn(move || are_filled(asker, &long_waits[no].0, &[long_waits[no].1.clone()])[0]);
         let asked = Vec::from_iter((0..long_waits.len().min(MOST_SENSORS)).map(ask));
         Vec::from_iter(asked.into_iter().map(|it| it.join().unwrap_or(Filled::Unknown)))
     });
     found.resize(long_waits.len(), Filled::Unknown);
     let unknown = Vec::from_iter(long_waits.iter().zip(found).filter(|it| it.1 == Filled::Unknown).map(|it| &it.0.0));
     if !unknown.is_empty() {
-        eprintln!(
+        asker.note(format!(
             "There are gaps in the readings of {}. If an upload has filled one in the last few minutes, it is left out.",
             some_of(&unknown)
-        );
+        ));
     }
 }

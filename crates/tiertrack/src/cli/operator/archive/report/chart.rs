@@ -6,7 +6,7 @@ use std::fmt::Write;
 
 use maud::{Markup, html};
 use tiertrack_intake::parse::Thousandths;
-use tiertrack_query::{Millis, Time};
+use tiertrack_query::{Millis, Time, Zone};
 
 use super::figures::{COLUMNS, Figures};
 use crate::utc::rfc3339;
@@ -16,7 +16,7 @@ const HEIGHT: f64 = 190.0;
 const MINUTE: Millis = 60_000;
 const DAY: Millis = 1440 * MINUTE;
 
-pub fn chart(figures: &Figures) -> Markup {
+pub fn chart(figures: &Figures, zone: Zone) -> Markup {
     let limits = [("min", figures.limits.low), ("max", figures.limits.high)];
     let extremes = [figures.least, figures.greatest].map(|point| point.map(|point| point.value));
     let values = || extremes.into_iter().chain(limits.map(|limit| limit.1)).flatten();
@@ -48,7 +48,7 @@ pub fn chart(figures: &Figures) -> Markup {
                 line.grid x2=(WIDTH) y1=(y(value)) y2=(y(value)) {}
                 text x="-6" y=(y(value)) dy="4" text-anchor="end" { (Thousandths(value)) }
             }
-            @for (time, date, clock) in time_marks(figures) {
+            @for (time, date, clock) in time_marks(figures, zone) {
                 line.grid x1=(x(time)) x2=(x(time)) y2=(HEIGHT + 4.0) {}
                 text x=(x(time)) y=(HEIGHT + 17.0) text-anchor="middle" { (date) }
                 text x=(x(time)) y=(HEIGHT + 30.0) text-anchor="middle" { (clock) }
@@ -73,7 +73,7 @@ fn value_step(span: i64) -> i64 {
 }
 
 /// Round times in the period, each with its date and, unless the marks are days apart, its time of day.
-fn time_marks(figures: &Figures) -> impl Iterator<Item = (Time, String, String)> {
+fn time_marks(figures: &Figures, zone: Zone) -> impl Iterator<Item = (Time, String, String)> {
     let (start, end) = (figures.period.start, figures.period.end);
     let within_a_day = [1, 2, 5, 10, 15, 30, 60, 120, 180, 360, 720].map(|minutes| minutes * MINUTE);
     let mut steps = [1000, 5000, 15_000].into_iter().chain(within_a_day).chain((1..).map(|days| days * DAY));
@@ -85,8 +85,10 @@ fn time_marks(figures: &Figures) -> impl Iterator<Item = (Time, String, String)>
     } else {
         0
     };
-    ((start + step - 1) / step * step..end).step_by(step as usize).map(move |time| {
-        let text = rfc3339(time);
+    let offset = move |time: Time| zone.local(time) - time;
+    ((zone.local(start) + step - 1) / step * step..zone.local(end)).step_by(step as usize).map(move |local| {
+        let time = local - offset(local - offset(local));
+        let text = rfc3339(zone.local(time));
         (time, text[..10].into(), text[11..11 + digits].into())
     })
 }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
+use anyhow::ensure;
 use futures_util::TryStreamExt;
 use tiertrack_archive::{self as archive, Archive, Point, Ranges, Row, Selection};
 use tiertrack_protocol::Selector;
@@ -15,6 +16,7 @@ use tiertrack_query::{Millis, Time};
 
 use super::figures::{longest_wait, usual_wait};
 use super::subject::{Sensor, Subject};
+use crate::cli::operator::archive::asker::Refusal;
 
 /// A sensor's period is guessed from this many of its first readings.
 const READINGS_TO_GUESS_FROM: usize = 1000;
@@ -28,6 +30,8 @@ pub struct Life {
     guise_of: Vec<usize>,
     /// That of the fleet folder, if one was given and has the sensor.
     in_folder: Option<usize>,
+    /// A move alone divides a record only for someone who may not see every depot.
+    is_divided_by_moves: bool,
 }
 
 /// What one section of a report has of a sensor's record.
@@ -66,9 +70,9 @@ struct Survey {
 }
 
 impl Life {
-    pub fn new(past: archive::Life, in_folder: Option<&Sensor>) -> Life {
+    pub fn new(past: archive::Life, in_folder: Option<&Sensor>, is_divided_by_moves: bool) -> Life {
         let (name, subjects) = (past.name.to_string(), past.subjects.clone());
-        let mut life = Life { guises: Vec::new(), past, guise_of: Vec::new(), in_folder: None };
+        let mut life = Life { guises: Vec::new(), past, guise_of: Vec::new(), in_folder: None, is_divided_by_moves };
         for subject in subjects {
             // The folder may have columns that were never applied.
             let mut sensor =
@@ -86,10 +90,10 @@ impl Life {
         life
     }
 
-    /// A move alone divides no record.
     fn add(&mut self, sensor: Sensor) -> usize {
         let is_alike = |other: &Sensor| {
-            let [own, others] = [&sensor, other].map(|it| it.labels.iter().filter(|(column, _)| *column != "depot"));
+            let [own, others] =
+                [&sensor, other].map(|it| it.labels.iter().filter(|it| self.is_divided_by_moves || it.0 != "depot"));
             own.eq(others) && sensor.period == other.period
         };
         let place = self.guises.iter().position(is_alike).unwrap_or(self.guises.len());
@@ -160,7 +164,13 @@ impl Life {
         self.in_folder.filter(|_| row.logged_at.is_none()).or(described).or(self.in_folder).unwrap_or(0)
     }
 
-    async fn survey(&self, selection: &Selection, period: &Range<Time>, changes: &[Change]) -> anyhow::Result<Survey> {
+    async fn survey(
+        &self,
+        selection: &Selection,
+        subject: &Subject,
+        period: &Range<Time>,
+        changes: &[Change],
+    ) -> anyhow::Result<Survey> {
         let (name, era_at) = (&self.guises[0].name, |time: Time| changes.partition_point(|it| it.0 <= time));
         let stays_so = era_at(period.start) == era_at(period.end) && in_force(changes, period.start) != Some(None);
         let is_undivided = stays_so && self.guises.len() == 1 && selection.depots_of(name).len() == 1;
@@ -168,6 +178,7 @@ impl Life {
         let mut rows = pin!(selection.rows(name));
         while let Some(rows) = rows.try_next().await? {
             for row in rows {
+                ensure!(subject.only.is_all() || self.past.subject_of(&row).is_some(), Refusal::unknown_labels());
                 let (guise, time) = (self.guise_at(&row), row.point.time);
                 let (first, depots) = &mut found.seen[guise];
                 first.extend((first.len() < READINGS_TO_GUESS_FROM).then_some(row.point));
@@ -198,7 +209,7 @@ impl Life {
         gap: Option<Millis>,
     ) -> anyhow::Result<(Vec<Share>, bool)> {
         let Survey { runs, lead, seen, has_undated } =
-            self.survey(selection, period, &self.changes(subject, None)).await?;
+            self.survey(selection, subject, period, &self.changes(subject, None)).await?;
         let mut changes = self.changes(subject, lead.map(|it| it.1).or(runs.first().map(|run| run.1)));
         if let Some((guise, migration)) = self.in_folder.filter(|_| has_undated).zip(self.past.described_from()) {
             let (later, then) = (changes.partition_point(|it| it.0 <= migration), in_force(&changes, migration));

@@ -8,6 +8,7 @@ use tiertrack_archive::Point;
 use tiertrack_protocol::Selector;
 use tiertrack_query::Time;
 
+use crate::cli::operator::archive::asker::Refusal;
 use crate::cli::operator::escape;
 use crate::client::Client;
 
@@ -115,7 +116,8 @@ pub fn excursions(
         let mut reply = root.get(&format!("{path}{after}"))?;
         let mut awaited = reply["awaited"].as_array().into_iter().flatten().filter_map(|it| it.as_str());
         if let Some(depot) = awaited.find(|&it| has_had(it)) {
-            anyhow::bail!("the roots have been restored, and {depot} has yet to report again; connect it");
+            let why = format!("the roots have been restored, and {depot} has yet to report again; connect it");
+            return Err(Refusal::NotYet(why).into());
         }
         let all = serde_json::from_value::<Option<Lacking>>(reply["lacking"].take())?;
         lacking.extend(all.into_iter().flatten().filter(|it| has_had(&it.0)));

@@ -5,7 +5,7 @@ use std::ops::Range;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use tiertrack_archive::Point;
 use tiertrack_intake::parse::Thousandths;
-use tiertrack_query::{Millis, Time};
+use tiertrack_query::{Millis, Time, Zone};
 
 use super::Report;
 use super::chart::chart;
@@ -13,13 +13,14 @@ use super::excursions::{Acknowledgement, Excursion};
 use super::figures::{Figures, Outside};
 use super::rejected::Spell;
 use super::section::{Cause, Section};
-use crate::utc::rfc3339;
+use crate::utc::in_zone;
 
 const NONE: &str = "–";
 const WITHHELD: &str = "Withheld, as perhaps about other labels";
 
 pub fn page(report: &Report) -> Markup {
-    let Report { title, archive, period, made_at, sections, is_migrated, remark_on_labels, only } = report;
+    let Report { title, archive, period, zone, made_at, sections, is_migrated, remark_on_labels, only } = report;
+    let (zone_name, zone) = (&zone.name, zone.zone);
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -31,17 +32,17 @@ pub fn page(report: &Report) -> Markup {
             }
             body {
                 h1 { "Record of " (title) }
-                p.period { (when(period.start)) " to " (when(period.end - 1)) " UTC" }
+                p.period { (when(period.start, zone)) " to " (when(period.end - 1, zone)) " " (zone_name) }
                 p.note {
-                    "Made at " (when(*made_at)) " by tiertrack " (env!("CARGO_PKG_VERSION")) " from " (archive) ". "
+                    "Made at " (when(*made_at, zone)) " by tiertrack " (env!("CARGO_PKG_VERSION")) " from " (archive) ". "
                     "Every reading used was checked against its SHA-256 checksum."
                     @if *is_migrated { " Readings that a release before 0.4 archived have the labels that their sensors had at the upgrade." }
                     @if !only.is_all() { " Excursions were looked up with a token for sensors with " (only) "." }
                     @if let Some(remark) = remark_on_labels { " " strong { (remark) } }
                 }
                 @if sections.len() > 1 { (summary(sections)) }
-                @for it in sections { (section(it, period)) }
-                (method())
+                @for it in sections { (section(it, period, zone)) }
+                (method(zone_name))
             }
         }
     }
@@ -75,7 +76,7 @@ fn summary(sections: &[Section]) -> Markup {
     }
 }
 
-fn section(section: &Section, whole: &Range<Time>) -> Markup {
+fn section(section: &Section, whole: &Range<Time>, zone: Zone) -> Markup {
     let Section {
         sensor,
         depots,
@@ -102,7 +103,7 @@ fn section(section: &Section, whole: &Range<Time>) -> Markup {
                 h2 { (sensor.name) " " small { (about.join(" · ")) } }
                 @if figures.period != *whole {
                     p.flag {
-                        "This section covers only " (when(figures.period.start)) " to " (when(figures.period.end - 1)) ". "
+                        "This section covers only " (when(figures.period.start, zone)) " to " (when(figures.period.end - 1, zone)) ". "
                         "For the rest of the period, " (why_less) "."
                     }
                 }
@@ -110,7 +111,7 @@ fn section(section: &Section, whole: &Range<Time>) -> Markup {
                     p.note { "For " (span(figures.time_elsewhere())) " in between, " (why_less) ". That time is not in this section." }
                 }
                 @if let Some(reach) = reach {
-                    p.note { "The archive is behind the depot's own log, which it has up to " (when(*reach)) ". A later upload may fill a gap." }
+                    p.note { "The archive is behind the depot's own log, which it has up to " (when(*reach, zone)) ". A later upload may fill a gap." }
                 }
                 @if *pending > 0 {
                     p.flag { "Pending readings, which do not count yet and are in no figure: " (grouped(*pending as u64)) }
@@ -118,8 +119,8 @@ fn section(section: &Section, whole: &Range<Time>) -> Markup {
                 @if figures.readings == 0 {
                     p.flag { "No readings in this period. Nothing can be said of this sensor." }
                 } @else {
-                    (chart(figures))
-                    (facts(section))
+                    (chart(figures, zone))
+                    (facts(section, zone))
                 }
             }
             h3 { "Gaps, where readings are missing or over " (span(figures.longest_wait)) " apart: " (figures.gaps.len()) }
@@ -128,8 +129,8 @@ fn section(section: &Section, whole: &Range<Time>) -> Markup {
                     thead { tr { th { "From" } th { "To" } th { "Length" } th { "What the archive shows" } } }
                     @for (gap, causes) in figures.gaps.iter().zip(causes) {
                         tr {
-                            td.time { (when(gap.start)) }
-                            td.time { (when(gap.end)) }
+                            td.time { (when(gap.start, zone)) }
+                            td.time { (when(gap.end, zone)) }
                             td.time { (span(gap.end - gap.start)) }
                             td {
                                 @if causes.is_empty() { "The depot logged nothing from it at that time." }
@@ -139,11 +140,11 @@ fn section(section: &Section, whole: &Range<Time>) -> Markup {
                     }
                 }
             }
-            @if !rejected.is_empty() { (rejected_list(rejected)) }
+            @if !rejected.is_empty() { (rejected_list(rejected, zone)) }
             h3 { "Excursions: " (excursion_count(section).as_deref().unwrap_or("not looked up, since no control room was given")) }
             @if let Some(why) = why_fewer { p.flag { "Some may be missing, since " (why) "." } }
-            (excursion_list(excursions.as_deref().unwrap_or_default(), figures))
-            @if !withdrawn.is_empty() { (withdrawn_list(withdrawn)) }
+            (excursion_list(excursions.as_deref().unwrap_or_default(), figures, zone))
+            @if !withdrawn.is_empty() { (withdrawn_list(withdrawn, zone)) }
         }
     }
 }
@@ -174,13 +175,13 @@ fn in_words(cause: Cause) -> &'static str {
     }
 }
 
-fn facts(section: &Section) -> Markup {
+fn facts(section: &Section, zone: Zone) -> Markup {
     let figures = &section.figures;
     let length = figures.period.end - figures.period.start - figures.time_elsewhere();
     let share = 1.0 - figures.time_in_gaps() as f64 / length as f64;
     let extreme = |name, point: Option<Point>| {
         html! {
-            div { dt { (name) } dd { (value(point)) } @if let Some(point) = point { dd.note { (when(point.time)) } } }
+            div { dt { (name) } dd { (value(point)) } @if let Some(point) = point { dd.note { (when(point.time, zone)) } } }
         }
     };
     let outside = |name, limit: Option<i64>, outside: Outside| {
@@ -218,15 +219,15 @@ fn facts(section: &Section) -> Markup {
     }
 }
 
-fn rejected_list(spells: &[Spell]) -> Markup {
+fn rejected_list(spells: &[Spell], zone: Zone) -> Markup {
     html! {
         h3.flag { "Rejected readings, which are in no figure above: " (count_of(spells)) }
         table {
             thead { tr { th { "From" } th { "To" } th { "Readings" } th { "Values" } th { "The depot refuses" } } }
             @for spell @ Spell { dates, values, is_shared, .. } in spells {
                 tr {
-                    td.time { (when(dates.0)) }
-                    td.time { (when(dates.1)) }
+                    td.time { (when(dates.0, zone)) }
+                    td.time { (when(dates.1, zone)) }
                     td { (count_of(std::slice::from_ref(spell))) }
                     @if *is_shared { td { (WITHHELD) } } @else { td.time { (Thousandths(values.0)) " to " (Thousandths(values.1)) } }
                     td { (spell.why()) }
@@ -241,7 +242,7 @@ fn count_of(spells: &[Spell]) -> String {
     if spells.iter().all(|spell| spell.is_exact) { count } else { format!("up to {count}") }
 }
 
-fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
+fn excursion_list(excursions: &[Excursion], figures: &Figures, zone: Zone) -> Markup {
     html! {
         @if !excursions.is_empty() {
             table {
@@ -249,8 +250,8 @@ fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
                 @for it @ Excursion { rule, start, end, cut, acknowledgements, is_shared, .. } in excursions {
                     tr {
                         td { (rule) }
-                        td.time { (when(*start)) }
-                        td.time { (end.map_or("still open".into(), when)) @if *cut { br; "cut short" } }
+                        td.time { (when(*start, zone)) }
+                        td.time { (end.map_or("still open".into(), |end| when(end, zone))) @if *cut { br; "cut short" } }
                         @let part = (*start).max(figures.period.start)..end.unwrap_or(Time::MAX).min(figures.period.end - 1);
                         @let unknown = figures.time_in_gaps_within(&part);
                         td.time { (span(part.end - part.start)) @if unknown > 0 { br; (span(unknown)) " of it in gaps" } }
@@ -270,7 +271,7 @@ fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
                         } @else if acknowledgements.is_empty() {
                             td.flag { "By nobody" }
                         } @else {
-                            td { @for it in acknowledgements { div { (acknowledgement(it)) } } }
+                            td { @for it in acknowledgements { div { (acknowledgement(it, zone)) } } }
                         }
                     }
                 }
@@ -279,7 +280,7 @@ fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
     }
 }
 
-fn withdrawn_list(excursions: &[Excursion]) -> Markup {
+fn withdrawn_list(excursions: &[Excursion], zone: Zone) -> Markup {
     html! {
         h3 { "Withdrawn, and not counted above: " (excursions.len()) }
         table {
@@ -287,26 +288,26 @@ fn withdrawn_list(excursions: &[Excursion]) -> Markup {
             @for Excursion { rule, start, joined_to, acknowledgements, .. } in excursions {
                 tr {
                     td { (rule) }
-                    td.time { (when(*start)) }
+                    td.time { (when(*start, zone)) }
                     td { @if joined_to.is_some() { "That it was a part of another" } @else { "That it did not last long enough" } }
-                    td { @for it in acknowledgements { div { (acknowledgement(it)) } } }
+                    td { @for it in acknowledgements { div { (acknowledgement(it, zone)) } } }
                 }
             }
         }
     }
 }
 
-fn acknowledgement(Acknowledgement { by, at, note }: &Acknowledgement) -> Markup {
+fn acknowledgement(Acknowledgement { by, at, note }: &Acknowledgement, zone: Zone) -> Markup {
     html! {
-        @if by.is_empty() { (when(*at)) br; (WITHHELD) } @else { (by) ", " (when(*at)) br; q { (note) } }
+        @if by.is_empty() { (when(*at, zone)) br; (WITHHELD) } @else { (by) ", " (when(*at, zone)) br; q { (note) } }
     }
 }
 
-fn method() -> Markup {
+fn method(zone_name: &str) -> Markup {
     html! {
         footer.together {
             p.note {
-                "Times are the sensors' own, in UTC. Each reading is weighted by the time until the next. The last one before "
+                "Times are the sensors' own, in " (zone_name) ". Each reading is weighted by the time until the next. The last one before "
                 "the period stands as it starts, and is then among the extremes. Nothing is assumed "
                 "about a gap: it is shaded in the chart, and left out of the means and of the time out of range. A value on "
                 "a limit is in range. The chart spans each moment's least and greatest value. Mean kinetic temperature "
@@ -336,9 +337,11 @@ fn out_of_range(figures: &Figures) -> String {
     }
 }
 
-/// To the second.
-fn when(time: Time) -> String {
-    rfc3339(time)[.."2027-01-04T09:30:00".len()].replace('T', " ")
+/// To the second, with its offset from UTC if it has one, since a local hour may come twice.
+fn when(time: Time, zone: Zone) -> String {
+    let text = in_zone(time, zone);
+    let (clock, offset) = (&text[.."2027-01-04T09:30:00".len()], &text["2027-01-04T09:30:00.000".len()..]);
+    format!("{} {}", clock.replace('T', " "), offset.trim_start_matches('Z')).trim_end().into()
 }
 
 /// In its two largest units. Any time at all is at least a second.

@@ -26,8 +26,9 @@ use tiertrack_query::{Millis, Time};
 use self::eras::{Life, keeps_columns};
 use self::excursions::Sight;
 use self::section::{Section, Sources};
-use self::subject::Subject;
-use super::{ArchiveArgs, Period, block_on, homes};
+use self::subject::{Sensor, Subject};
+use super::asker::{Asker, Refusal};
+use super::{ArchiveArgs, LocalPeriod, NamedZone, Period, block_on, homes};
 use crate::cli::operator::ClientArgs;
 use crate::cli::operator::text::spinner;
 use crate::clock;
@@ -35,14 +36,9 @@ use crate::clock;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    subject: Subject,
+    asked: Asked,
     #[command(flatten)]
     archive: ArchiveArgs,
-    #[command(flatten)]
-    period: Period,
-    /// The longest wait between readings that is not a gap. Without it, twice the sensor's period and 10 s.
-    #[arg(long, value_name = "DURATION", value_parser = tiertrack_query::typed_duration)]
-    gap: Option<Duration>,
     /// The file to write. Without it, the report goes to standard output.
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -50,10 +46,22 @@ pub struct Args {
     client: ClientArgs,
 }
 
+#[derive(clap::Args)]
+pub struct Asked {
+    #[command(flatten)]
+    subject: Subject,
+    #[command(flatten)]
+    period: LocalPeriod,
+    /// The longest wait between readings that is not a gap. Without it, twice the sensor's period and 10 s.
+    #[arg(long, value_name = "DURATION", value_parser = tiertrack_query::typed_duration)]
+    gap: Option<Duration>,
+}
+
 struct Report {
     title: String,
     archive: String,
     period: Range<Time>,
+    zone: NamedZone,
     made_at: Time,
     sections: Vec<Section>,
     /// Some readings have the labels of a migration, since an older release archived them.
@@ -63,34 +71,48 @@ struct Report {
     only: Selector,
 }
 
-pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyhow::Result<()> {
-    let subject = subject.with_one_depot()?;
-    let (root, made_at) = (client.connect_if_named()?, clock::now().wall.to_time());
+pub fn run(Args { asked, archive, output, client }: Args) -> anyhow::Result<()> {
+    let page = page(asked, &archive.asker(client.connect_if_named()?)?)?;
+    match output {
+        Some(path) => fs::write(&path, page).with_context(|| format!("cannot write {}", path.display())),
+        None => Ok(io::stdout().write_all(page.as_bytes())?),
+    }
+}
+
+pub fn page(Asked { subject, period, gap }: Asked, asker: &Asker) -> anyhow::Result<String> {
+    let subject = subject.with_one_depot()?.within(asker.only());
+    let (zone, period, made_at) = (period.zone.clone(), period.read()?, clock::now().wall.to_time());
     let asked = Period { to: period.to.or(Some(made_at)), ..period }.range()?;
     let gap = gap.map(|gap| gap.as_millis() as Millis);
-    let sight = root.as_ref().map(Sight::of).transpose().context("cannot get the excursions from the root")?;
+    let sight = asker.root.as_ref().map(Sight::of).transpose().context("cannot get the excursions from the root")?;
     let sight = sight.unwrap_or_default();
-    let homes = homes(root.as_ref(), subject.sensors_without_fleet());
-    let opened = archive.open(root.as_ref())?;
+    let (opened, homes) = (&asker.archive, homes(asker, subject.sensors_without_fleet()));
+    let in_fleet = Vec::from_iter(homes.keys().cloned());
     let waiting = spinner("Reading the archive");
     let report = block_on(async {
         let stored = opened.stored_versions().await?;
-        let (selection, lives) = subject.select(&opened, asked.clone(), gap, homes).await?;
+        let (selection, lives) = subject.select(opened, asked.clone(), gap, homes).await?;
         let selection = selection.with_later_losses().await;
+        let none_fits = || Refusal::NotFound(format!("no sensor fits: {subject}"));
+        let is_known = |life: &Life| {
+            let Sensor { name, labels, .. } = &life.guises[0];
+            !labels.is_empty() || in_fleet.contains(name) || selection.coverage_of(name).next().is_some()
+        };
+        ensure!(asker.is_at_terminal() || lives.iter().any(is_known), none_fits());
         let start = period.from.or(selection.first_time());
-        let period = start.context("the archive has no such readings; give --from to report that as a gap")?..asked.end;
+        let fix = "the archive has no such readings; give --from to report that as a gap";
+        let period = start.ok_or_else(|| Refusal::Mistaken(fix.into()))?..asked.end;
         let is_narrow = subject.is_by_name() || subject.depot.is_some();
         let depots = is_narrow.then(|| selection.coverage().map(|it| it.0).collect());
         let unlabelled = stored.lack(&opened.logged_versions(depots, &period).await?);
-        let remark_on_labels = super::shortfalls::remark_on_labels(&unlabelled).inspect(|it| eprintln!("{it}"));
+        let remark_on_labels = super::shortfalls::tell_of_labels(asker, &unlabelled)?;
         let (mut sections, mut is_migrated) = (Vec::new(), false);
         let aftermath = selection.aftermath().await?;
-        let may_lack_column = lives.iter().any(Life::is_retired) && !keeps_columns(&opened, &sight.only).await?;
+        let may_lack_column = lives.iter().any(Life::is_retired) && !keeps_columns(opened, &sight.only).await?;
         let sources = Sources {
-            archive: &opened,
+            asker,
             selection: &selection,
             aftermath: &aftermath,
-            root: root.as_ref(),
             sight: &sight,
             subject: &subject,
             period: &period,
@@ -106,11 +128,12 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
                 sections.extend((is_expected || section.figures.readings > 0).then_some(section));
             }
         }
-        ensure!(!sections.is_empty(), "no sensor fits: {subject}");
+        ensure!(!sections.is_empty(), none_fits());
         Ok(Report {
             title: subject.to_string(),
-            archive: archive.archive.to_string(),
+            archive: if asker.is_at_terminal() { asker.location.to_string() } else { "the archive".into() },
             period,
+            zone,
             made_at,
             sections,
             is_migrated,
@@ -120,11 +143,7 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
     })?;
     drop(waiting);
     if let Some(why) = report.sections.iter().find_map(|it| it.why_fewer.as_ref()) {
-        eprintln!("Some excursions may be missing, since {why}.");
+        asker.lack(format!("Some excursions may be missing, since {why}."));
     }
-    let page = html::page(&report).into_string();
-    match output {
-        Some(path) => fs::write(&path, page).with_context(|| format!("cannot write {}", path.display())),
-        None => Ok(io::stdout().write_all(page.as_bytes())?),
-    }
+    Ok(html::page(&report).into_string())
 }

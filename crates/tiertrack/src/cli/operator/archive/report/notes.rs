@@ -38,7 +38,7 @@ impl Sources<'_> {
         // A depot may hear of a relabel late, and a logger may upload after one.
         let read_to = excursion.end.unwrap_or(self.made_at.max(self.period.end)) + 1;
         let wanted = Wanted::Sensors([name.clone()].into());
-        let selection = self.archive.select(wanted, (start - wait).max(0)..read_to).await?;
+        let selection = self.asker.archive.select(wanted, (start - wait).max(0)..read_to).await?;
         let (mut rows, mut began_as_ours) = (pin!(selection.rows(name)), false);
         while let Some(rows) = rows.try_next().await? {
             for row in rows {

@@ -7,7 +7,7 @@ use std::pin::pin;
 
 use anyhow::Context;
 use futures_util::TryStreamExt;
-use tiertrack_archive::{Aftermath, Archive, Doubts, Point, Ranges, Rejection, Selection, Wanted};
+use tiertrack_archive::{Aftermath, Doubts, Point, Ranges, Rejection, Selection, Wanted};
 use tiertrack_query::{LONGEST_FOR, Millis, Time, rfc3339};
 
 use super::eras::{Life, Share};
@@ -15,8 +15,8 @@ use super::excursions::{Excursion, Sight, excursions};
 use super::figures::Figures;
 use super::rejected::{Spell, has_some_in, may_have_some_in, spells};
 use super::subject::{Sensor, Subject};
+use crate::cli::operator::archive::asker::Asker;
 use crate::cli::operator::archive::uploads::{Filled, are_filled};
-use crate::client::Client;
 
 /// How far from the times that a depot lacked a reading is sought. A sensor that was silent for longer leaves the doubt.
 const SOUGHT_FOR: Millis = 7 * 86_400_000;
@@ -56,10 +56,9 @@ pub enum Cause {
 }
 
 pub struct Sources<'a> {
-    pub archive: &'a Archive,
+    pub asker: &'a Asker,
     pub selection: &'a Selection,
     pub aftermath: &'a Aftermath,
-    pub root: Option<&'a Client>,
     pub sight: &'a Sight,
     pub subject: &'a Subject,
     /// The whole report's.
@@ -117,7 +116,7 @@ impl Sources<'_> {
             |causes: &[Cause]| !causes.iter().any(|it| matches!(it, Cause::OtherLabels | Cause::NotArchived));
         let (open, gaps): (Vec<_>, Vec<_>) =
             causes.iter_mut().zip(figures.gaps.iter().cloned()).filter(|it| may_be_filled(it.0)).unzip();
-        let filled = are_filled(self.root, name, &gaps);
+        let filled = are_filled(self.asker, name, &gaps);
         for (causes, _) in open.into_iter().zip(&filled).filter(|it| *it.1 == Filled::Yes) {
             causes.retain(|it| !matches!(it, Cause::LostIfLate));
             causes.push(Cause::Uploaded);
@@ -163,7 +162,7 @@ impl Sources<'_> {
         share: &Share,
         period: &Range<Time>,
     ) -> anyhow::Result<(Option<Vec<Excursion>>, Option<String>)> {
-        let Some(root) = self.root else { return Ok((None, None)) };
+        let Some(root) = &self.asker.root else { return Ok((None, None)) };
         let (name, depot) = (&life.guises[0].name, self.subject.depot.as_deref());
         let has_had = |depot: &str| share.depots.iter().any(|it| **it == *depot);
         let (mut found, lacking) = tokio::task::block_in_place(|| excursions(root, name, depot, period, has_had))?;
@@ -202,7 +201,7 @@ impl Sources<'_> {
         if between.is_empty() {
             return Ok(false);
         }
-        let selection = self.archive.select(Wanted::Sensors([sensor.into()].into()), between.clone()).await?;
+        let selection = self.asker.archive.select(Wanted::Sensors([sensor.into()].into()), between.clone()).await?;
         let has_one = |points: Vec<Point>| ready(points.iter().any(|it| between.contains(&it.time)));
         Ok(selection.readings(sensor).try_any(has_one).await?)
     }

@@ -7,12 +7,14 @@ use std::fmt;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use tiertrack_archive::{self as archive, Archive, Selection, Wanted};
+use tiertrack_protocol::Selector;
 use tiertrack_query::{Fleet, Millis, Profile, Time};
 
 use super::eras::Life;
 use super::figures::{Limits, SLOWEST, longest_wait};
+use crate::cli::operator::archive::asker::Refusal;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -36,6 +38,9 @@ pub struct Subject {
     /// The highest value that is in range, likewise.
     #[arg(long, value_name = "LIMIT", allow_negative_numbers = true)]
     max: Option<String>,
+    /// The labels outside which nothing may be shown.
+    #[arg(skip)]
+    pub only: Selector,
 }
 
 #[derive(Clone, Default)]
@@ -64,9 +69,14 @@ impl Subject {
     /// Takes `--label depot=NAME` for `--depot NAME`.
     pub fn with_one_depot(mut self) -> anyhow::Result<Subject> {
         for (_, depot) in self.labels.extract_if(.., |(column, _)| column.eq_ignore_ascii_case("depot")) {
-            ensure!(*self.depot.get_or_insert(depot.clone()) == depot, "a report can be about only one depot");
+            let is_same = *self.depot.get_or_insert(depot.clone()) == depot;
+            ensure!(is_same, Refusal::Mistaken("a report can be about only one depot".into()));
         }
         Ok(self)
+    }
+
+    pub fn within(self, only: &Selector) -> Subject {
+        Subject { only: only.clone(), ..self }
     }
 
     pub fn is_by_name(&self) -> bool {
@@ -95,7 +105,8 @@ impl Subject {
         let is_named = |name: &str| self.sensors.is_empty() || self.sensors.iter().any(|it| it == name);
         let mut history = archive.fleet_history(is_named).await?;
         let mut names = BTreeSet::from_iter(self.sensors.iter().chain(history.keys()).chain(fleet.keys()).cloned());
-        ensure!(!names.is_empty() || self.labels.is_empty(), "the archive has no labels yet; give --fleet");
+        let has_labels = !names.is_empty() || self.labels.is_empty();
+        ensure!(has_labels, Refusal::NotYet("the archive has no labels yet; give --fleet".into()));
         let mut at_depot = BTreeSet::new();
         if let Some(depot) = &self.depot {
             at_depot = archive.sensors_at(depot).await?;
@@ -105,7 +116,8 @@ impl Subject {
             names.extend(at_depot.iter().cloned());
         }
         let mut life = |name: &str| {
-            Life::new(history.remove(name).unwrap_or_else(|| archive::Life::unknown(name)), fleet.get(name))
+            let past = history.remove(name).unwrap_or_else(|| archive::Life::unknown(name));
+            Life::new(past, fleet.get(name), self.only.get("depot").is_some())
         };
         let has_labels = |life: &Life| life.guises.iter().any(|guise| self.has_labels(guise));
         let is_here = |life: &Life| {
@@ -116,7 +128,7 @@ impl Subject {
         let guises = || lives.iter().flat_map(|life| &life.guises);
         for given in [&self.min, &self.max].into_iter().flatten().filter(|given| number(given).is_none()) {
             let is_column = lives.is_empty() || guises().any(|guise| guise.label(given).is_some());
-            ensure!(is_column, "the limit `{given}` is neither a number nor a label");
+            ensure!(is_column, Refusal::Mistaken(format!("the limit `{given}` is neither a number nor a label")));
         }
 
         let meant = guises().map(|guise| guise.name.clone()).collect();
@@ -139,7 +151,8 @@ impl Subject {
     }
 
     pub fn has_labels(&self, sensor: &Sensor) -> bool {
-        self.labels.iter().all(|(column, text)| sensor.label(column) == Some(text))
+        let labels = sensor.labels.iter().map(|it| (&**it.0, &**it.1)).chain([("sensor", &*sensor.name)]);
+        self.only.is_among(labels) && self.labels.iter().all(|(column, text)| sensor.label(column) == Some(text))
     }
 
     pub fn with_limits(&self, sensor: &Sensor) -> anyhow::Result<Sensor> {
@@ -172,8 +185,8 @@ fn limit(given: Option<&str>, sensor: &Sensor) -> anyhow::Result<Option<i64>> {
         return Ok(sensor.is_thermometer().then_some(limit));
     }
     let text = sensor.label(given).filter(|text| !text.is_empty());
-    text.map(|text| number(text).with_context(|| format!("{}'s {given} is `{text}`, not a number", sensor.name)))
-        .transpose()
+    let mistake = |text| Refusal::Mistaken(format!("{}'s {given} is `{text}`, not a number", sensor.name));
+    Ok(text.map(|text| number(text).ok_or_else(|| mistake(text))).transpose()?)
 }
 
 fn sensors_of(fleet: &Fleet) -> HashMap<String, Sensor> {

@@ -1,0 +1,32 @@
+# Serving the archive to customers
+
+**Status.** It stands.
+
+An outside test as a new user found that a customer or an auditor could get no record without the archive's own keys and a command line.
+The three commands already knew what each result lacks. What they lacked was a notion of who is asking, and any bound on what a question costs.
+
+## The options
+
+Only the chosen column was built.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How a request is held to its limits | A process for each, under `RLIMIT_DATA` and a deadline | Tasks in one process: a scan has no point at which it can be stopped or charged, and one allocation that fails would end every request |
+| How a reply is sent | Whole, from a file with no name | Streamed: what a record lacks is known only at its end, after the status has gone |
+| Where a token's labels apply | To the labels that each reading was logged under, beside the SQL | Added to the SQL's `WHERE`: `previous` would still be the former owner's value, in any query that is not grouped by that label |
+| Who checks a token | A root, at each request, and again after any wait | A cache: a revoked token would read on |
+| Readings whose labels the archive cannot yet tell | 409 for a token with labels, even with `partial=true` | Leaving them out: after roots are founded anew, a number can mean other labels, so the doubt is wider than the readings that have no description |
+| How the page reaches it | Directly, with the reader's origin in the page's policy | Through a root: a year's record would pass through the machines that keep the answers |
+| Its own token under `up` | The first administrator's | Making a `view` token at start-up would add to every network's tokens and audit log, and take a name that someone may use |
+
+A request's parameters become the words of its command, and the same parser reads both. Only listed parameters pass, since `report` also has options that name files.
+
+## What we found on the way
+
+- **A move divides no report,** so a sensor's two depots were one set of labels. A token for one depot would have seen the other's readings. A report for such a token is now divided by moves too.
+- **The tutorial takes the first URL in `nodes.json` for the root's, and the last for the depot's.** A `reader` before or after `nodes` would break one of them. It comes first, with its `command` ahead of its `http`, and that command names a root.
+- **A process that is refused memory can hang** and not end. The test of the limit waited 30 s for a reply. With `RUST_BACKTRACE` set, the failure itself asks for memory. A job now has no backtraces, and aborts at any panic.
+
+## Not built
+
+A site that is offline does not yet show its last values from its hub's copy. The reader is a module of the program and no crate, since the commands that it shares are.
