@@ -1,6 +1,6 @@
 # After an outage the present goes first, and history is owed
 
-**Status.** It stands.
+**Status.** It stands. [Bugs since](bugs/by-decision.md#owed-history).
 
 **Problem.** History travelled with the cursor. After 12 hours away, 4 of 29 stores were current in half an hour. The national fleet's entries and events would take 39 minutes of all the spare budget, so no pacing could help.
 

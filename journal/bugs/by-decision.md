@@ -655,6 +655,12 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 - [A `view` token could stop a root from answering](view-token-search-stalls-root.md)
 - [A depot was moved on a request that it had taken back](withdrawn-request.md)
 
+## owed-history
+
+[After an outage the present goes first, and history is owed](../owed-history.md)
+
+- [A debt of one entry waited for the price of a thousand](a-small-debt-waited-for-a-whole-rounds-price.md)
+
 ## pending-readings
 
 [Readings that cannot be judged yet](../pending-readings.md)
@@ -831,6 +837,7 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 
 [A simulation that tries to break the promises](../simulation.md)
 
+- [A row seemed to be missing after an import](a-row-seemed-missing-after-an-import.md)
 - [Excursions that depended on how their depot came to tell of them](how-a-run-was-told.md)
 - [Two judges demanded runs of sensors that were not in the fleet](judges-of-retired-sensors-runs.md)
 - [What new seeds found before 0.4](new-seeds-before-0.4.md)

@@ -9,7 +9,7 @@ use std::io;
 
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::backlog::Quota;
-use tiertrack_protocol::debt::{Debt, EVENTS_A_RUN, Grant, Outage, RUNS_AT_ONCE};
+use tiertrack_protocol::debt::{Debt, ENTRIES_IN_A_ROUND, EVENTS_A_RUN, Grant, Outage, RUNS_AT_ONCE};
 use tiertrack_protocol::time::Mono;
 use tiertrack_query::{
     EndedRuns, Evaluator, Gap, Log, MeasureNo, Monitor, OwedPass, RuleId, Spans, Step, Time, Told, gap_in,
@@ -226,7 +226,8 @@ impl Payment {
     fn of_windows(&mut self, session: &Session, pass: &OwedPass, outage: Outage) {
         let back_to = if let Some(Grant::Windows { back_to, .. }) = session.grant() { back_to } else { Time::MAX };
         let (entries, rest) = pass.portion((back_to, outage.before), Quota::of(&session.numbering.layout).step);
-        (self.entries, self.debt, self.offer) = (entries, self.debt.paid_back_to(rest), rest.map(|_| 0));
+        (self.entries, self.debt) = (entries, self.debt.paid_back_to(rest));
+        self.offer = rest.map(|rest| pass.count(rest).min(ENTRIES_IN_A_ROUND) as u32);
     }
 }
 

@@ -4,12 +4,12 @@
 //!
 //! Entries for one cell and window are merged if they come in one beat. So members go in step: in each round, all that are waiting pay back
 //! to the same time. One that is slow to use its grant is left out until it has, and the others then wait for it to catch up. Only a depot
-//! knows how much it owes in some windows, so each round is sized by what the last one cost.
+//! knows how much it owes in some windows, so each round is sized by what the last one cost. It is never priced above all that its members owe.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_protocol::backlog::Quota;
-use tiertrack_protocol::debt::{EVENTS_A_RUN, Grant, Outage, RUNS_AT_ONCE};
+use tiertrack_protocol::debt::{ENTRIES_IN_A_ROUND, EVENTS_A_RUN, Grant, Outage, RUNS_AT_ONCE};
 use tiertrack_protocol::message::DepotReport;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::MINUTE;
@@ -18,16 +18,16 @@ use tiertrack_query::{Cell, DepotId, Key, Layout, Time};
 /// About what these add to a hub's report.
 const RUN_BYTES: i64 = 11;
 const ENTRY_BYTES: i64 = 3;
-/// A round moves every payer's cursor, at a byte or two each. So it aims at this many entries for each, and at least the second in all.
-const ROUND: (usize, usize) = (8, 1000);
+/// A round moves every payer's cursor, at a byte or two each. So it aims at this many entries for each.
+const ENTRIES_FOR_EACH: usize = 8;
 /// No window is shorter than the first, or kept for as long as the second.
 const STRIDES: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(1 << 26)];
 
 /// A member whose last report offered a payment.
 struct Debtor {
     outage: Outage,
-    /// How many are in its next payment.
-    runs: usize,
+    /// How many runs are in its next payment, or else how many entries it has left.
+    offer: usize,
     grant: Option<Grant>,
     /// Of its last grant, or else of its first offer.
     since: Mono,
@@ -36,7 +36,8 @@ struct Debtor {
 struct Round {
     at: Mono,
     members: usize,
-    aim: usize,
+    /// The entries that were paid for in advance.
+    priced: usize,
     /// What it has brought so far.
     rows: BTreeSet<Key<Cell>>,
 }
@@ -80,10 +81,10 @@ impl DebtPacer {
             Some(grant) if outage.is_some_and(|it| it.is_granted(grant)) => (Some(grant), None),
             used => (None, used),
         };
-        let (runs, since) = known.map_or((0, clock), |it| (it.runs, it.since));
-        if let Some((outage, runs)) = outage.zip(report.offer) {
-            let runs = RUNS_AT_ONCE.min(runs as usize);
-            self.debtors.insert(depot, Debtor { outage, runs, grant: unused, since });
+        let (runs, since) = known.map_or((0, clock), |it| (it.offer, it.since));
+        if let Some((outage, offer)) = outage.zip(report.offer) {
+            let most = if outage.owed_runs().is_some() { RUNS_AT_ONCE } else { ENTRIES_IN_A_ROUND };
+            self.debtors.insert(depot, Debtor { outage, offer: most.min(offer as usize), grant: unused, since });
         }
         match (used, &mut self.round) {
             (Some(Grant::Runs { .. }), _) => {
@@ -130,7 +131,8 @@ impl DebtPacer {
         waiting.sort_by_key(|it| it.1.since);
         let (of_runs, of_windows): (Vec<_>, Vec<_>) =
             waiting.into_iter().partition(|it| it.1.outage.owed_runs().is_some());
-        let of_runs = Vec::from_iter(of_runs.into_iter().map(|(&depot, it)| (depot, it.outage.runs.1, it.runs.max(1))));
+        let of_runs =
+            Vec::from_iter(of_runs.into_iter().map(|(&depot, it)| (depot, it.outage.runs.1, it.offer.max(1))));
         // So no member that pays slowly, or only pretends to, holds up the others for good.
         let is_overdue = |since: Mono| clock - self.round.as_ref().map_or(since, |it| it.at.max(since)) >= MINUTE;
         let overdue = of_windows.first().filter(|it| is_overdue(it.1.since)).map(|it| it.1.outage.before);
@@ -141,16 +143,17 @@ impl DebtPacer {
         let of_windows = of_windows.into_iter().map(|(&depot, it)| (it.outage.before, depot));
         let of_windows = Vec::from_iter(of_windows.filter(|it| Some(it.0) <= lead));
 
-        let aim = ROUND.1.max(ROUND.0 * of_windows.len());
-        let overrun = self.round.as_ref().map_or(0, |it| it.rows.len() as i64 - it.aim as i64);
-        let for_round = if lead.is_some() { ENTRY_BYTES * (aim as i64 + overrun) } else { 0 };
+        let aim = ENTRIES_IN_A_ROUND.max(ENTRIES_FOR_EACH * of_windows.len());
+        let priced = aim.min(of_windows.iter().map(|it| self.debtors[&it.1].offer).sum());
+        let overrun = self.round.as_ref().map_or(0, |it| it.rows.len() as i64 - it.priced as i64);
+        let for_round = if lead.is_some() { ENTRY_BYTES * (priced as i64 + overrun) } else { 0 };
         let wanted = for_round + of_runs.iter().map(|it| RUN_BYTES * it.2 as i64).sum::<i64>();
         self.purse += u64::try_from(wanted - self.purse).map_or(0, &mut fund) as i64;
 
         let mut grants = Vec::new();
         if lead.is_some() && self.purse >= for_round {
             self.purse -= for_round;
-            grants = self.begin_round(clock, of_windows, aim);
+            grants = self.begin_round(clock, of_windows, (aim, priced));
         } else if lead.is_some() {
             return Vec::new();
         }
@@ -168,7 +171,12 @@ impl DebtPacer {
     }
 
     /// `waiting` has at least one member, each with the time by which the windows end that it is to pay next.
-    fn begin_round(&mut self, at: Mono, mut waiting: Vec<(Time, DepotId)>, aim: usize) -> Vec<(DepotId, Grant)> {
+    fn begin_round(
+        &mut self,
+        at: Mono,
+        mut waiting: Vec<(Time, DepotId)>,
+        (aim, priced): (usize, usize),
+    ) -> Vec<(DepotId, Grant)> {
         waiting.sort_by(|a, b| b.cmp(a));
         let mut front = waiting[0].0;
         if let Some(last) = self.round.take() {
@@ -182,7 +190,7 @@ impl DebtPacer {
         }
         let back_to = (front - self.stride).max(0);
         waiting.retain(|it| it.0 > back_to);
-        self.round = Some(Round { at, members: waiting.len().max(1), aim, rows: BTreeSet::new() });
+        self.round = Some(Round { at, members: waiting.len().max(1), priced, rows: BTreeSet::new() });
         waiting.into_iter().map(|(before, depot)| (depot, Grant::Windows { before, back_to })).collect()
     }
 
@@ -213,7 +221,7 @@ mod tests {
         let report = DepotReport {
             cursor: Cursor { debt: Debt::NONE.with(outage), ..Cursor::START },
             paid: (0..entries).map(|no| (Key { id: 0, window: Some(no * 10_000) }, Span::exact(1))).collect(),
-            offer: Some(100),
+            offer: Some(if outage.owed_runs().is_some() { 100 } else { 1000 }),
             ..DepotReport::default()
         };
         pacer.hear(at(second), depot, &layout(1, "10s", 1, 0), &report)
@@ -240,6 +248,19 @@ mod tests {
         assert!((0..2).all(|depot| pay(&mut pacer, (3, depot), windows_to(8940), 500)));
         assert_eq!(round(&mut pacer, 4), [None, None, Some(8940)]);
         assert_eq!(round(&mut pacer, 6), [Some(8820), Some(8820), Some(8940)]);
+    }
+
+    #[test]
+    fn a_small_debt_does_not_wait_for_the_price_of_a_whole_round() {
+        let (mut pacer, cursor) = (DebtPacer::default(), Cursor { debt: Debt::NONE.with(OUTAGE), ..Cursor::START });
+        pacer.hear(
+            at(0),
+            0,
+            &layout(1, "10s", 1, 0),
+            &DepotReport { cursor, offer: Some(5), ..DepotReport::default() },
+        );
+        assert_eq!(pacer.grant(at(2), BEAT, |wanted| wanted.min(14)), []);
+        assert_eq!(pacer.grant(at(4), BEAT, |wanted| wanted.min(1)), [0]);
     }
 
     #[test]

@@ -26,6 +26,8 @@ const MOST_OUTAGES: usize = 2;
 const SHOWN: i64 = 2;
 /// The runs in one payment: about 2 kB, of which the cursor's change is a fiftieth.
 pub const RUNS_AT_ONCE: usize = 200;
+/// What a hub's round of windows aims at, unless it has many payers. An offer counts no further.
+pub const ENTRIES_IN_A_ROUND: usize = 1000;
 /// A run may take a heading, and an explanation.
 pub const EVENTS_A_RUN: usize = 3;
 

@@ -171,7 +171,7 @@ pub struct DepotReport {
     pub paid: Spans<MeasureNo>,
     /// Up to so many of its events pay that too.
     pub paid_events: u32,
-    /// The depot is ready to pay more, if it is given leave. This is how many runs would be next.
+    /// The depot is ready to pay more, if it is given leave. This is how many runs would be next, or else how many entries are left.
     pub offer: Option<u32>,
     /// What has happened since the last cursor.
     pub excursions: Vec<ExcursionEvent>,

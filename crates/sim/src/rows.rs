@@ -233,7 +233,9 @@ impl Watch {
                 let current = self.question.window(scene.time).start;
                 let oldest = self
                     .running
-                    .keys()
+                    .iter()
+                    // The roots do not hear of a term that is given and taken back between two reports.
+                    .filter_map(|(key, total)| total.has_any_left().then_some(key))
                     // The roots cannot know how old the readings are that a depot owes.
                     .filter(|key| scene.sources[key.1].owed.is_none_or(|(_, to)| self.question.window(key.2).end > to))
                     .map(|key| key.2)

@@ -83,6 +83,11 @@ impl OwedPass {
         Ok(())
     }
 
+    /// How many entries the windows have that end by `before`.
+    pub fn count(&self, before: Time) -> usize {
+        self.entries.range(..=before).map(|(_, entries)| entries.len()).sum()
+    }
+
     /// The entries of the windows that end by `before` and after `granted`, the newest first, until there are `enough`. With them, the time
     /// by which all the rest end, if there are any.
     pub fn portion(&self, (granted, before): (Time, Time), enough: usize) -> (Spans<MeasureNo>, Option<Time>) {

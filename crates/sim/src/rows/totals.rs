@@ -46,6 +46,10 @@ impl Total {
         self.terms.iter().filter(move |it| it.from <= time).map(|it| it.value)
     }
 
+    pub fn has_any_left(&self) -> bool {
+        self.terms.iter().any(|it| it.until.is_none())
+    }
+
     pub fn has_taken_back(&self) -> bool {
         self.terms.iter().any(|it| it.until.is_some())
     }
