@@ -43,11 +43,21 @@ pub struct Source {
     #[serde(default)]
     pub broke_at: Option<Ms>,
     #[serde(default)]
+    pub hole: Option<(Ms, Ms)>,
+    #[serde(default)]
     pub lost: Vec<(Ms, Ms)>,
     pub archived_to: Option<Ms>,
+    #[serde(default)]
+    pub unarchived: Option<Unarchived>,
     /// `None` if it is not even null.
     #[serde(default, deserialize_with = "present")]
     pub copied_to: Option<Option<Ms>>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Unarchived {
+    pub from: Ms,
+    pub to: Ms,
 }
 
 fn present<'de, D: serde::Deserializer<'de>>(value: D) -> Result<Option<Option<Ms>>, D::Error> {

@@ -161,7 +161,7 @@ impl Case<'_> {
         for (logged_at, reading) in self.counted().filter(|it| was_awaited || Some(it.0) <= archived_to) {
             if held.contains_key(&reading) {
                 present += 1;
-            } else if !self.history.breaks.iter().any(|it| it.has_in_hole(logged_at)) {
+            } else if !self.history.destroyed.contains(&logged_at) {
                 missing.push((logged_at, reading));
             }
         }

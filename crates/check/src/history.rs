@@ -26,6 +26,8 @@ pub struct History {
     steps: Vec<(Ms, Step)>,
     /// Each has an empty batch.
     pub(super) breaks: Vec<Break>,
+    /// The log times of the batches of which no copy need be left.
+    pub(super) destroyed: Vec<Ms>,
 }
 
 impl History {
@@ -53,18 +55,19 @@ impl History {
             let (batches, steps) = Witness { fleet, depot, sent, watched, faults }.check(log, found);
             History::new(batches, steps)
         });
-        let breaks = holes::breaks(&watched.depots[depot].sightings);
-        holes::check(name, &breaks, sent, faults, found);
         for History { batches, .. } in [&by_receipts].into_iter().chain(&by_log) {
             if let Some([earlier, later]) = batches.array_windows().find(|[earlier, later]| later.0 < earlier.0) {
                 found.add(Kind::Backward, earlier.0, || format!("{name} logged at {} after {}", later.0, earlier.0));
             }
         }
         let History { mut batches, steps, .. } = by_log.unwrap_or(by_receipts);
+        let sightings = &watched.depots[depot].sightings;
+        let (breaks, log_times) = (holes::breaks(sightings), Vec::from_iter(batches.iter().map(|batch| batch.0)));
+        let destroyed = holes::Case { name, depot, sightings, sent, faults }.check(&breaks, &log_times, found);
         for Break { at, .. } in &breaks {
             batches.insert(batches.partition_point(|batch| batch.0 < *at), (*at, Vec::new()));
         }
-        History { breaks, ..History::new(batches, steps) }
+        History { breaks, destroyed, ..History::new(batches, steps) }
     }
 
     /// How many breaks have ended its sensors' stays by a log time.
@@ -78,7 +81,7 @@ impl History {
             readings.sort_by_key(|reading| reading.time);
             counts.push(counts[counts.len() - 1] + readings.len() as u64);
         }
-        History { batches, counts, steps, breaks: Vec::new() }
+        History { batches, counts, steps, breaks: Vec::new(), destroyed: Vec::new() }
     }
 
     /// Of the first so many batches.

@@ -101,6 +101,8 @@ pub struct Source {
     pub silent: Vec<(u32, Option<Ms>)>,
     pub reset_at: Option<Ms>,
     pub broke_at: Option<Ms>,
+    pub hole: Option<(Ms, Ms)>,
+    pub unarchived: Option<(Ms, Ms)>,
     pub lost: Vec<LostRange>,
     #[serde(default)]
     pub owed: Option<(Ms, Ms)>,

@@ -11,7 +11,7 @@ use super::sent::Sent;
 use super::throttling::Ingress;
 use super::violation::{Kind, Violations};
 use super::witness::Witness;
-use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER, WORST_TIME_ERROR, epochs, losses, throttling};
+use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER, WORST_TIME_ERROR, epochs, holes, losses, throttling};
 
 /// The earliest that a source may be shown as stale.
 const MAY_BE_STALE_AFTER: Ms = 6000;
@@ -188,6 +188,7 @@ impl Case<'_> {
                 && !(throttling::names_its_hub(answer, source, home) && self.ingress.waives(answer))
                 && !self.ingress.drains(self.backlogs, answer.moment)
                 && !epochs::may_await_archive(self.watched, self.faults, (self.depot, source), answer.moment)
+                && !holes::may_await_archive(&self.history.breaks, self.watched, source.covered_to, answer.moment)
         };
         if let Some(answer) = self.watched.answers.iter().find(owed) {
             found.add(Kind::Progress, answer.moment, || {
@@ -316,7 +317,8 @@ impl Case<'_> {
         }
         let &Case { fleet, depot, sent, watched, faults, .. } = self;
         let is_in_doubt = Witness { fleet, depot, sent, watched, faults }.doubts(&self.history.batches);
-        let doubted = sent.batches.iter().flat_map(|batch| batch.taken.iter().filter(|it| is_in_doubt(batch, it)));
+        let doubted = (0..).zip(&sent.batches).flat_map(|(place, batch)| batch.taken.iter().map(move |it| (place, it)));
+        let doubted = doubted.filter(|&(place, it)| is_in_doubt(place, it)).map(|it| it.1);
         let may_be_pending = HashSet::<_>::from_iter(doubted.map(|it| (fleet.name_of(it.sensor), it.time))).len();
         if self.history.readings_to(source.covered_to) < all || source.pending > may_be_pending as u64 {
             found.add(Kind::CountLate, closing.moment, || {

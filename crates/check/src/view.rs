@@ -296,6 +296,8 @@ fn number_source(source: &api::Source, fleet: &Fleet) -> Option<(usize, Source)>
             silent,
             reset_at,
             broke_at: source.broke_at,
+            hole: source.hole,
+            unarchived: source.unarchived.map(|it| (it.from, it.to)),
             lost: source.lost.clone(),
             owed,
             archived_to,

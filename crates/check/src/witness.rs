@@ -39,7 +39,7 @@ impl Witness<'_> {
         let (mut seen, mut batches, mut steps) = (HashSet::new(), Vec::<(Ms, Vec<Reading>)>::new(), Vec::new());
         let (stands_to, has_true_clock) = (self.stands_to(), self.faults.wrong_clocks(Some(self.depot)).is_empty());
         let mut lines = [&self.trimmed(log), log].concat();
-        self.add_those_before_a_break(&mut lines, &receipts);
+        self.add_those_in_a_hole(&mut lines, &receipts);
         for line @ &Line { logged_at, time, value, .. } in &lines {
             let mut complain = |kind, why: &str| found.add(kind, logged_at, || format!("{name} has {line:?} {why}"));
             if !seen.insert((line.name, time)) {
@@ -81,7 +81,7 @@ impl Witness<'_> {
         }
         receipts.retain(|key, all| !seen.contains(key) && !fleet.is_moved(key.0) && !self.may_be_gone(all));
         let (is_in_doubt, lacking) = (self.doubts(&batches), receipts.len());
-        receipts.retain(|_, all| !all.iter().any(|(place, it)| is_in_doubt(&sent.batches[*place], it)));
+        receipts.retain(|_, all| !all.iter().any(|(place, it)| is_in_doubt(*place, it)));
         let (kept, shown) = (lacking - receipts.len(), self.sightings().last().map_or(0, |seen| seen.source.pending));
         if kept as u64 > shown {
             found
@@ -95,27 +95,33 @@ impl Witness<'_> {
         (batches, steps)
     }
 
-    /// Its log may begin after its last break. The archive says when the earlier readings counted, or else their receipts do.
-    fn add_those_before_a_break(&self, lines: &mut Vec<Line>, receipts: &HashMap<(usize, Ms), Receipts>) {
-        let Some(last) = holes::breaks(self.sightings()).pop() else { return };
+    /// Its log may begin after its last break, or have a hole. The archive says when those readings counted, or else their receipts do.
+    fn add_those_in_a_hole(&self, lines: &mut Vec<Line>, receipts: &HashMap<(usize, Ms), Receipts>) {
+        let Some((from, to)) = holes::lacking(self.sightings()) else { return };
         let listed = HashSet::<_>::from_iter(lines.iter().map(|line| (line.name, line.time)));
         for (&(name, time), all) in receipts.iter().filter(|(key, _)| !listed.contains(key)) {
             let archived = self.sent.archived.as_ref().and_then(|it| it.log_times.get(self.fleet.sensors[name].name()));
             let given = || self.sent.batches[all.iter().find(|it| !self.may_have_lost(it.0))?.0].logged_at;
             let logged_at = archived.and_then(|times| times.get(&time).copied()).or_else(given);
             let line = |logged_at| Line { logged_at, name, time, value: all[0].1.value };
-            lines.extend(logged_at.filter(|&at| at < last.at).map(line));
+            lines.extend(logged_at.filter(|at| (from..=to).contains(at)).map(line));
         }
         lines.sort_by_key(|line| (line.logged_at, line.time, line.name));
     }
 
     /// Whether a batch may leave a reading pending for good. "A reading that is no newer than the depot's newest at the hole's end is
-    /// pending until that log turns up."
-    pub fn doubts(&self, counted: &[(Ms, Vec<Reading>)]) -> impl Fn(&Batch, &Reading) -> bool + use<> {
-        let end = holes::breaks(self.sightings()).pop().map(|it| it.at);
+    /// pending until that log turns up." Its receipt says so, unless a new disk took it while that still waited for its log.
+    pub fn doubts(&self, counted: &[(Ms, Vec<Reading>)]) -> impl Fn(usize, &Reading) -> bool + use<> {
+        let end = holes::lacking(self.sightings()).map(|it| it.1);
         let newest =
-            counted.iter().take_while(|batch| Some(batch.0) < end).flat_map(|it| &it.1).map(|it| it.time).max();
-        move |batch, reading| batch.has_pending && Some(reading.time) <= newest
+            counted.iter().take_while(|batch| Some(batch.0) <= end).flat_map(|it| &it.1).map(|it| it.time).max();
+        let back_at =
+            self.sightings().iter().find(|it| it.source.covered_to > end && !it.source.stale).map(|it| it.from);
+        let is_in_doubt = |(place, batch): (usize, &Batch)| {
+            batch.has_pending || !self.is_first_disk(place) && batch.logged_at.is_some_and(|at| Some(at) < back_at)
+        };
+        let batches = Vec::from_iter(self.sent.batches.iter().enumerate().map(is_in_doubt));
+        move |place, reading| batches[place] && Some(reading.time) <= newest
     }
 
     /// What a depot that trims no longer lists, by its receipts.

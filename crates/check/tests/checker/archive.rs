@@ -12,7 +12,7 @@ use crate::{LAST, found};
 const BROKEN: [Kind; 1] = [Kind::Archive];
 const LATE: [Kind; 1] = [Kind::ArchiveLate];
 
-fn with_archive(run: &mut Run) {
+pub fn with_archive(run: &mut Run) {
     for source in run.frames.iter_mut().flat_map(|frame| &mut frame.sources) {
         source.archived_to = source.covered_to.map(|to| to / 10_000 * 10_000 - 20_000);
     }

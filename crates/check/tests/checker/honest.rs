@@ -189,6 +189,8 @@ fn source(fleet: &Fleet, sent: &Sent, depot: usize, second: Ms) -> Source {
         silent: fleet.depots[depot].sensors.iter().filter_map(silent).collect(),
         reset_at: (!sent.losses.is_empty() && to > RESET_AT).then_some(RESET_AT),
         broke_at: None,
+        hole: None,
+        unarchived: None,
         lost: Vec::new(),
         archived_to: None,
         copied_to: None,
