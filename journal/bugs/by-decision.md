@@ -385,6 +385,7 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 
 [How a hub waits for its disk, and finds what it lacks](../hub-copy.md)
 
+- [Counted readings were in no archive after four disk faults](the-last-copy-waited-behind-refills.md)
 - [A hub did not learn that it had become a depot's home](a-hub-does-not-learn-that-it-is-home.md)
 - [`copied_to` covered records that a hub lacked](copied-to-covers-what-a-hub-lacks.md)
 - [`copied_to` trails while the second disk is slow or far away](copied-to-trails-a-slow-disk.md)

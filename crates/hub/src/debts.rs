@@ -259,7 +259,7 @@ mod tests {
             &layout(1, "10s", 1, 0),
             &DepotReport { cursor, offer: Some(5), ..DepotReport::default() },
         );
-        assert_eq!(pacer.grant(at(2), BEAT, |wanted| wanted.min(14)), []);
+        assert!(pacer.grant(at(2), BEAT, |wanted| wanted.min(14)).is_empty());
         assert_eq!(pacer.grant(at(4), BEAT, |wanted| wanted.min(1)), [0]);
     }
 

@@ -290,7 +290,7 @@ impl Hub {
         let (clock, has_reported) = (self.clock, self.links.get(&conn).is_some_and(|link| link.is_flowing()));
         let is_watched = clock >= self.copy.watched_by;
         if let Some((number, lacks)) =
-            self.session(conn).filter(|_| is_watched).and_then(|it| Some((it.number, it.take_refill()?)))
+            self.session(conn).filter(|_| is_watched).and_then(|it| Some((it.number, it.take_refill(clock)?)))
         {
             self.refill(self.links[&conn].name().to_owned(), (conn, number), &lacks);
         }

@@ -15,6 +15,9 @@ use super::SEED;
 
 /// An answer takes a link half a second, so while no disk works this wastes a fortieth of it.
 const ASK_AGAIN: Duration = Duration::from_secs(20);
+/// Refills go a few at a time, so other hubs' slow disks make a long queue. What is not archived waits no longer for that, since its depot may
+/// be the last to have it.
+const REFILL_PATIENCE: Duration = Duration::from_secs(5);
 /// More ranges than this are asked for as one.
 const MOST_RANGES: usize = 64;
 /// Far fewer than a depot may answer in a beat.
@@ -64,7 +67,9 @@ enum Survey {
 enum Refill {
     None,
     Due(Vec<Lack>),
-    Running,
+    Running {
+        since: Mono,
+    },
     /// The next survey shows what is left.
     Done,
 }
@@ -203,7 +208,7 @@ impl Session {
             Survey::Asked { .. } => false,
             Survey::Done { damaged: known } => known != damaged || (is_home && !self.is_home),
         };
-        let end = self.mark.filter(|_| is_due && self.refill != Refill::Running)?;
+        let end = self.mark.filter(|_| is_due && !matches!(self.refill, Refill::Running { .. }))?;
         let wanted = if is_home { -1 } else { self.least_since }.max(self.time - SEED);
         let after = self.uncopied.span().map_or(wanted, |span| span.0.min(wanted));
         (self.survey, self.is_home) = (Survey::Asked { damaged, after, to: self.time, at: clock }, is_home);
@@ -234,10 +239,10 @@ impl Session {
         }
     }
 
-    pub fn take_refill(&mut self) -> Option<Vec<Lack>> {
+    pub fn take_refill(&mut self, clock: Mono) -> Option<Vec<Lack>> {
         let Refill::Due(lacks) = &mut self.refill else { return None };
         let lacks = std::mem::take(lacks);
-        self.refill = Refill::Running;
+        self.refill = Refill::Running { since: clock };
         Some(lacks)
     }
 
@@ -251,8 +256,13 @@ impl Session {
         if self.asked.is_some() || is_surveying || self.asks >= ASKS_IN_BEAT {
             return None;
         }
-        let lacking_at = if self.refill == Refill::None { self.lacking_at } else { Mono::NEVER };
-        let wants = [(&self.uncopied, self.uncopied_at), (&self.lacking, lacking_at)];
+        let (lacking_after, lacking_at) = match self.refill {
+            Refill::None => (-1, self.lacking_at),
+            Refill::Running { since } => (self.least_since, self.lacking_at.max(since + REFILL_PATIENCE)),
+            _ => (-1, Mono::NEVER),
+        };
+        let lacking = self.lacking.without(&Ranges::of(-1, lacking_after));
+        let wants = [(&self.uncopied, self.uncopied_at), (&lacking, lacking_at)];
         let first = |(times, at): (&Ranges, Mono)| times.without(&self.writing).iter().next().filter(|_| clock >= at);
         let (after, to) = wants.into_iter().find_map(first)?;
         let skip = self.resume.filter(|resume| resume.0 == after).map_or(0, |resume| resume.1);

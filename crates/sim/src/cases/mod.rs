@@ -41,6 +41,7 @@ mod hub_disks;
 mod judges;
 mod keyed_requests;
 mod large_hubs;
+mod last_copies;
 mod last_reports;
 mod listings;
 mod loans;
