@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt};
-use ring::digest::{SHA256, digest};
+use ring::digest::{Context, SHA256, digest};
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use crate::{Allowance, Catalog, Feed, Layout, Measure, Outline, Version};
+use crate::{Allowance, Catalog, Feed, Layout, Measure, MeasureNo, Outline, QueryId, SensorNo, Version};
 
 /// A SHA-256.
 pub type Hash = [u8; 32];
@@ -30,40 +30,57 @@ fn half_hash_of(value: &impl Serialize) -> HalfHash {
     *hash_of(value).first_chunk().expect("it has 32 bytes")
 }
 
-/// What is hashed of a whole layout: its versions, the hash of its head, and its measures, as postcard would write them. A root
-/// does this for 40 million measures at each change of the catalog.
-struct Hashed(Vec<u8>);
+/// A layout's first measures, hashed so that more can follow. A change of fleet leaves most depots' as they are, and a new query adds to them.
+#[derive(Clone)]
+pub(crate) struct HashedMeasures {
+    count: MeasureNo,
+    context: Context,
+}
 
-impl Hashed {
-    fn new(versions: (Version, Version), head: Hash, measures: usize) -> Hashed {
-        let mut hashed = Hashed(Vec::with_capacity(48 * (1 + measures)));
-        hashed.write(&(versions, head, measures));
-        hashed
+impl Default for HashedMeasures {
+    fn default() -> HashedMeasures {
+        HashedMeasures { count: 0, context: Context::new(&SHA256) }
+    }
+}
+
+impl std::fmt::Debug for HashedMeasures {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "HashedMeasures({})", self.count)
+    }
+}
+
+impl HashedMeasures {
+    /// `write` puts one measure's bytes after the others', by [`write_measure`].
+    fn extended_to(mut self, count: MeasureNo, mut write: impl FnMut(MeasureNo, Vec<u8>) -> Vec<u8>) -> HashedMeasures {
+        let room = Vec::with_capacity(48 * (count - self.count) as usize);
+        self.context.update(&(self.count..count).fold(room, |bytes, no| write(no, bytes)));
+        HashedMeasures { count, ..self }
     }
 
-    fn add_measure(&mut self, form: HalfHash, sensors: HalfHash, tightest: Allowance, feeds: &[Feed]) {
-        self.0.extend_from_slice([form, sensors].as_flattened());
-        self.write(&(tightest, feeds));
+    fn hash_with(&self, versions: (Version, Version), head: Hash) -> Hash {
+        hash_of(&(versions, head, self.context.clone().finish().as_ref()))
     }
+}
 
-    fn write(&mut self, value: &impl Serialize) {
-        self.0 = postcard::to_extend(value, std::mem::take(&mut self.0)).expect("what is hashed can be serialised");
-    }
+fn write_measure(mut bytes: Vec<u8>, [form, sensors]: [HalfHash; 2], tightest: Allowance, feeds: &[Feed]) -> Vec<u8> {
+    bytes.extend_from_slice([form, sensors].as_flattened());
+    postcard::to_extend(&(tightest, feeds), bytes).expect("what is hashed can be serialised")
+}
 
-    fn finish(self) -> Hash {
-        hash_of_bytes(&self.0)
-    }
+fn half_hash_of_list(sensors: &[SensorNo]) -> HalfHash {
+    let bytes = Vec::from_iter(sensors.iter().map(|no| no.to_le_bytes()));
+    *hash_of_bytes(bytes.as_flattened()).first_chunk().expect("it has 32 bytes")
 }
 
 impl Layout {
     pub fn content_hash(&self) -> Hash {
         let (form_of, mut lists) = (self.form_hasher(), HashMap::new());
-        let mut hashed = Hashed::new((self.version, self.fleet), hash_of(&self.head()), self.measures.len());
-        for measure in &self.measures {
-            let sensors = *lists.entry(Arc::as_ptr(&measure.sensors)).or_insert_with(|| half_hash_of(&measure.sensors));
-            hashed.add_measure(form_of(measure), sensors, measure.tightest, &measure.feeds);
-        }
-        hashed.finish()
+        let hashed = HashedMeasures::default().extended_to(self.measures.len() as MeasureNo, |no, bytes| {
+            let measure @ Measure { sensors, tightest, feeds, .. } = &self.measures[no as usize];
+            let sensors = *lists.entry(Arc::as_ptr(sensors)).or_insert_with(|| half_hash_of_list(sensors));
+            write_measure(bytes, [form_of(measure), sensors], *tightest, feeds)
+        });
+        hashed.hash_with((self.version, self.fleet), hash_of(&self.head()))
     }
 
     /// Hashes the recipe and the predicates of one of its measures.
@@ -79,10 +96,23 @@ impl Layout {
 impl Outline {
     /// That of its layout, which is from this catalog.
     pub fn content_hash(&self, catalog: &Catalog) -> Hash {
-        let queries = HashMap::from_iter(catalog.queries.iter().map(|(&id, it)| (id, (it.born, it.allowance))));
-        let mut hashed = Hashed::new((self.version, self.fleet), self.head.hash, self.measures().len());
+        let hashed = self.body.hashed.get_or_init(|| self.hash_measures(catalog));
+        hashed.hash_with((self.version, self.fleet), self.head.hash)
+    }
+
+    /// How many measures [`Outline::content_hash`] would have to read.
+    pub fn unhashed_measures(&self) -> usize {
+        self.measures().len() - self.body.hashed_so_far().map_or(0, |it| it.count as usize)
+    }
+
+    /// A query's `born` and allowance never change, so any catalog that has these queries gives the same.
+    fn hash_measures(&self, catalog: &Catalog) -> HashedMeasures {
+        let start = self.body.hashed_so_far().cloned().unwrap_or_default();
+        // Measures go by their first feeds, so none of the rest feeds an earlier query.
+        let first = self.feeds(start.count).next().map_or(QueryId::MAX, |cell| cell.query);
+        let queries = HashMap::from_iter(catalog.queries.range(first..).map(|(&id, it)| (id, (it.born, it.allowance))));
         let (mut lists, mut feeds) = (HashMap::new(), Vec::new());
-        for no in self.measures() {
+        start.extended_to(self.measures().end, |no, bytes| {
             let (([list, form], cells), mut tightest) = (self.body.measures.get(no), Allowance::MAX);
             feeds.clear();
             for cell in cells {
@@ -90,9 +120,8 @@ impl Outline {
                 tightest = tightest.min(allowance);
                 feeds.push(Feed { cell, born });
             }
-            let sensors = *lists.entry(list).or_insert_with(|| half_hash_of(&self.sensors(no)));
-            hashed.add_measure(self.body.form_hashes[form as usize], sensors, tightest, &feeds);
-        }
-        hashed.finish()
+            let sensors = *lists.entry(list).or_insert_with(|| half_hash_of_list(self.sensors(no)));
+            write_measure(bytes, [self.body.form_hashes[form as usize], sensors], tightest, &feeds)
+        })
     }
 }

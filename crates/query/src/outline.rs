@@ -7,7 +7,7 @@
 //! a measure, in varints   | where its list of sensors is | its form | for each cell: its query, less the last cell's | its group |
 //! ```
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::fast::RandomState;
 use foldhash::{HashMap, HashMapExt};
@@ -16,7 +16,7 @@ use ring::digest::{Context, SHA256};
 use serde::Serialize;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::content_hash::{HalfHash, Hash};
+use crate::content_hash::{HalfHash, Hash, HashedMeasures};
 use crate::digest::{Identity, hash_of_list, whole_digest};
 use crate::{Catalog, Cell, DepotId, Layout, Measure, MeasureNo, Predicate, SensorNo, Version};
 
@@ -72,6 +72,10 @@ pub(crate) struct Body {
     /// For each of those, what goes into [`Layout::content_hash`].
     pub form_hashes: Vec<HalfHash>,
     pub measures: Packed,
+    /// All its measures, once this root has signed for them.
+    pub hashed: OnceLock<HashedMeasures>,
+    /// Its first measures, if those are an earlier body's.
+    pub inherited: Option<HashedMeasures>,
 }
 
 /// Measures, one after another.
@@ -243,7 +247,11 @@ impl Body {
         let (bytes, ends) =
             (Vec::with_capacity(old.bytes.len() + 12 * more), Vec::with_capacity(old.ends.len() + more));
         let (forms, measures) = (forms.into_iter().collect(), Packed { bytes, ends, cells: 0 });
-        (Body { digest: self.digest, born, weight, lists, forms, form_hashes, measures }, places)
+        (Body { digest: self.digest, born, weight, lists, forms, form_hashes, measures, ..Body::default() }, places)
+    }
+
+    pub fn hashed_so_far(&self) -> Option<&HashedMeasures> {
+        self.hashed.get().or(self.inherited.as_ref())
     }
 
     pub fn identity(&self, [list, form]: Places) -> Identity {

@@ -130,7 +130,9 @@ impl<'a> Reviser<'a> {
         let (mut body, places) = old.with_room_for(added, &identities);
         let mut unmatched = HashMap::from_iter(places.iter().zip(added.measures.iter().zip(identities)));
         let mut copied = 0;
-        for no in old.measures.numbers() {
+        let is_known =
+            |&[list, form]: &[u32; 2]| (list as usize) < old.lists.len() && (form as usize) < old.forms.len();
+        for no in if places.iter().any(is_known) { old.measures.numbers() } else { 0..0 } {
             let (places, cells) = old.measures.get(no);
             let Some((twin, identity)) = unmatched.remove(&places) else { continue };
             let both = cells.clone().chain(twin.feeds.iter().map(|feed| feed.cell));
@@ -140,6 +142,7 @@ impl<'a> Reviser<'a> {
             body.measures.push(places, both);
         }
         body.measures.copy_from(&old.measures, copied..old.measures.numbers().end);
+        body.inherited = old.hashed_so_far().filter(|_| copied == 0).cloned();
         for (&places, (measure, identity)) in places.iter().filter_map(|places| unmatched.remove_entry(places)) {
             body.digest =
                 body.digest.wrapping_add(measure_term(identity, measure.tightest, measure.feeds.iter().copied()));
@@ -180,6 +183,9 @@ impl Layout {
         }
         if !added.is_sound() || !self.is_sound() {
             return None;
+        }
+        if deleted.is_empty() && added.measures.is_empty() {
+            return Some(Layout { measures, predicates: self.predicates.clone(), sliding, ..added });
         }
         let (mut later, mut tightest) = (std::mem::take(&mut added.measures), tightest.into_iter());
         measures.reserve_exact(later.len());

@@ -403,7 +403,8 @@ impl<'a> MonitorCompiler<'a> {
             if predicates.is_empty() {
                 continue;
             }
-            let (owners, mut of_owner) = (predicates.iter().map(|it| it.0), Vec::new());
+            let owners = predicates.iter().map(|it| it.0);
+            let mut of_owner = Vec::with_capacity(owners.clone().max().map_or(0, |last| usize::from(last) + 1));
             for &(owner, predicate) in &predicates {
                 of_owner.resize(usize::from(owner) + 1, (predicate, None, None));
             }

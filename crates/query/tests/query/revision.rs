@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tiertrack_query::{Catalog, Layout, Outline, Queries, QueryText, Reviser, Within};
+use tiertrack_query::{
+    Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Layout, Outline, Queries, QueryText, Reviser, Within,
+};
 
 use crate::random;
 
@@ -52,8 +54,43 @@ proptest! {
                 }
                 prop_assert_eq!(&*layout, &compiled);
                 assert_outlines(outline, &compiled);
-prop_assert_eq!(outline.content_hash(&catalog), compiled.content_hash());
+                // A root signs only for the depots of its own links, so it may have hashed any earlier outline, or none.
+                if bound > 0 {
+                    prop_assert_eq!(outline.content_hash(&catalog), compiled.content_hash());
+                }
             }
         }
     }
+}
+
+#[test]
+fn a_change_leaves_only_its_own_measures_to_be_hashed() {
+    let depot = |name: &str| FleetDepot { name: name.into(), hub: "h".into(), labels: Vec::new() };
+    let sensor = |name: &str, depot: &str| FleetSensor { name: name.into(), depot: depot.into(), labels: Vec::new() };
+    let mut fleet = Fleet {
+        hubs: vec![FleetHub { name: "h".into(), address: None }],
+        depots: vec![depot("a"), depot("b")],
+        sensors: vec![sensor("s", "a")],
+        ..Fleet::default()
+    };
+    let above = |limit| QueryText {
+        sql: format!("SELECT count(*) FROM latest WHERE value > {limit}"),
+        within: Within::Absolute(0.0),
+        ..QueryText::default()
+    };
+    let mut catalog = Catalog::found(&fleet, &(0..20).map(|no| (format!("q{no}"), above(no))).collect()).unwrap();
+    let mut outline = Outline::of(&catalog.compiler().layout(0));
+    outline.content_hash(&catalog);
+    let mut unhashed_after = |change: &dyn Fn(&mut Catalog)| {
+        let before = catalog.clone();
+        change(&mut catalog);
+        outline = Reviser::new(&before, &catalog).revise(0, &outline).unwrap().outline;
+        let unhashed = outline.unhashed_measures();
+        assert_eq!(outline.content_hash(&catalog), catalog.compiler().layout(0).content_hash());
+        unhashed
+    };
+    fleet.sensors.push(sensor("t", "b"));
+    assert_eq!(unhashed_after(&|catalog| drop(catalog.apply(&fleet, 0).unwrap())), 0);
+    assert_eq!(unhashed_after(&|catalog| _ = catalog.put_query("new", &above(20), 0).unwrap()), 1);
+    assert_eq!(unhashed_after(&|catalog| _ = catalog.put_query("twin", &above(5), 0).unwrap()), 21);
 }
