@@ -37,3 +37,7 @@ pub(crate) fn for_each<T: Send>(items: &mut [T], work: impl Fn(&mut T) + Sync) {
     let size = items.len().div_ceil(MOST_PARTS).max(1);
     WORKERS.install(|| items.par_chunks_mut(size).for_each(|part| part.iter_mut().for_each(&work)));
 }
+
+pub(crate) fn both<R: Send>(first: impl FnOnce() -> R + Send, second: impl FnOnce() -> R + Send) -> (R, R) {
+    WORKERS.join(first, second)
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Cell, Key, Layout, MeasureNo, Span, Time};
+use tiertrack_query::{Cell, Key, Layout, Measure, MeasureNo, Span, Time};
 
 use crate::signing::{Hash, hash_of};
 
@@ -128,9 +128,21 @@ fn hash(value: &impl Serialize) -> Digest {
 ///
 /// Measures split when a sensor is added but never join, so any one shared cell identifies it.
 pub fn ancestors(old: &Layout, new: &Layout) -> Vec<Option<MeasureNo>> {
-    let fed_by: foldhash::HashMap<Cell, MeasureNo> =
-        (0..).zip(&old.measures).flat_map(|(no, measure)| measure.feeds.iter().map(move |f| (f.cell, no))).collect();
-    new.measures.iter().map(|measure| measure.feeds.iter().find_map(|feed| fed_by.get(&feed.cell).copied())).collect()
+    let fed_by = std::cell::LazyCell::new(|| {
+        let cells = (0..).zip(&old.measures).flat_map(|(no, it)| it.feeds.iter().map(move |feed| (feed.cell, no)));
+        foldhash::HashMap::from_iter(cells)
+    });
+    let first_cell = |measure: &Measure| measure.feeds.first().map(|feed| feed.cell);
+    let last_query = old.measures.iter().flat_map(|it| &it.feeds).map(|feed| feed.cell.query).max();
+    // After most changes each is where it was, or is of a new query.
+    let ancestor = |(no, measure): (MeasureNo, &Measure)| {
+        if first_cell(measure).is_some() && old.measures.get(no as usize).and_then(first_cell) == first_cell(measure) {
+            return Some(no);
+        }
+        let mut known = measure.feeds.iter().filter(|feed| Some(feed.cell.query) <= last_query);
+        known.find_map(|feed| fed_by.get(&feed.cell).copied())
+    };
+    (0..).zip(&new.measures).map(ancestor).collect()
 }
 
 /// Turns a depot's values by measure into its parts of the cells that it is `covered` in.

@@ -21,6 +21,8 @@ use crate::workers;
 const MOST_IN_A_GROUP: usize = 48;
 /// So the slowest pace makes thirteen groups, of which only the first and last change.
 const REPORTED_TOGETHER: Millis = 8000;
+/// A large hub merges more groups than this in halves, side by side.
+const MERGED_BY_ONE: usize = 10;
 
 #[derive(Default)]
 pub(crate) struct Totals {
@@ -93,13 +95,24 @@ impl Subtotals {
 
         // A lone group would seldom be unchanged, so it is not worth its memory.
         let lone = (self.groups.len() == 1).then(|| self.groups.pop_first()).flatten();
-        let mut all = lone.map(|(_, (_, totals))| totals).unwrap_or_default();
-        self.groups.values().for_each(|(_, totals)| all.append(totals));
-        all
+        let groups = Vec::from_iter(self.groups.values().map(|(_, totals)| totals));
+        lone.map_or_else(|| Totals::of(&groups, workers::is_large(members.len())), |(_, (_, totals))| totals)
     }
 }
 
 impl Totals {
+    fn of(groups: &[&Totals], is_shared: bool) -> Totals {
+        if is_shared && groups.len() > MERGED_BY_ONE {
+            let (first, second) = groups.split_at(groups.len() / 2);
+            let (mut all, rest) = workers::both(|| Totals::of(first, true), || Totals::of(second, true));
+            all.append(&rest);
+            return all;
+        }
+        let mut all = Totals::default();
+        groups.iter().for_each(|totals| all.append(totals));
+        all
+    }
+
     fn add(&mut self, member: &Member, is_staying: bool, tuning: Tuning) {
         self.accounts.add(member, tuning);
         if is_staying {
