@@ -22,6 +22,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -86,6 +87,24 @@ async fn open_or_convert<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, 
     if spawn_blocking(convert).await.map_err(Error::stopped)?? { open(shared).await } else { Err(error) }
 }
 
+/// A large log waits seconds for the disk, and a large state as long for the processors. No log is begun beside a state that cannot be read.
+fn side_by_side<R>(
+    open_state: impl FnOnce() -> Result<R, Error>,
+    (path, open_log): (&Path, impl FnOnce(&Path) -> Result<Log, Error> + Send),
+) -> Result<(R, Log), Error> {
+    if !path.exists() {
+        return Ok((open_state()?, open_log(path)?));
+    }
+    let (state, log) = std::thread::scope(|scope| {
+        let log = scope.spawn(|| open_log(path));
+        (open_state(), log.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+    });
+    if let (Err(_), Ok(log)) = (&state, &log) {
+        tokio::runtime::Handle::current().block_on(log.close());
+    }
+    Ok((state?, log?))
+}
+
 async fn open<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>), Error> {
     let folder = shared.config.data.join(FOLDER);
     let (shared, path) = (shared.clone(), folder.clone());
@@ -94,11 +113,13 @@ async fn open<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>)
         let _occupant = room.enter().map_err(Error::stopped)?;
         room.wait_for(|| conversion::finish(&shared.config.data))?;
         room.wait_for(|| fs::create_dir_all(&folder).map_err(Error::at(&folder)))?;
-        let replica = Replica::open(folder.join(SNAPSHOT), shared.machine.clone(), room.clone(), health.clone())?;
         let proven = Arc::new(AtomicBool::new(false));
         let rollback_marker = RollbackMarker::new(shared.config.rollback_marker.clone(), proven.clone());
         let rollback_marker = rollback_marker.synced(shared.config.peers.is_empty());
-        let log = Log::open(&folder.join(LOG), rollback_marker, room.clone(), health.clone())?;
+        let (replica, log) = side_by_side(
+            || Replica::open(folder.join(SNAPSHOT), shared.machine.clone(), room.clone(), health.clone()),
+            (&folder.join(LOG), |path| Log::open(path, rollback_marker, room.clone(), health.clone())),
+        )?;
         if log.purged() > replica.applied() {
             let why = "it is missing, or older than the start of the log".into();
             return Err(Error::Damaged { path: folder.join(SNAPSHOT), why });
