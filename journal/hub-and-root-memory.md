@@ -1,6 +1,6 @@
 # Why faults made hubs and roots grow
 
-**Status.** It stands.
+**Status.** It stands, but for [heaps of over 384 MB](large-heaps.md).
 
 **Problem.** A calm root took 282 MB and a hub 40, but under `chaos` they reached 531 to 932 MB and 129 MB. The root's
 largest step came when a change of queries built a second set beside the first, out of two million small lists, and

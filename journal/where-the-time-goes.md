@@ -9,6 +9,26 @@ So every fault took several times its limit, and after a third of the depots had
 and is that time spent computing, sending, on disk or waiting? One machine cannot say. The whole fleet is 30,103 processes, and
 [32 cores were full](runs/national.md) in every recovery, so the times were the rig's.
 
+## The run after those changes
+
+A later build of 0.6.0 ran once more in the same way. Its records were not kept, so these figures are all that there is. Each is one trial, on hosts that stole cores.
+
+| | Target | Measured |
+|---|---|---|
+| Founding | 60 s | 44 s |
+| Lag p99, calm | 3 s | 2.76 s |
+| The leader dies | 3 s | 2.9 s |
+| A root restarts | 15 s | **16.2 s** |
+| A query is added; depots that turn stale | 1 s; none | **1.2 s; 379.** Again, **2.4 s;** none |
+| 1,000 sensors are relabelled | 2 s; none | **3.4 s; 773.** Again, **4.3 s; 447.** Most of the time was the leader's own work |
+| A third return after 2 minutes; others that turn stale | 10 s; none | **12.6 s; 343,** perhaps by a snapshot at the leader |
+| The largest hub dies | 3 s for 99.9% | **7.3 s,** held up by one fallback hub |
+| Its depots are home | | 80 s, from 47 |
+| That hub's main thread, for each report | 0.6 ms | **1.2 ms** |
+
+**The next question for many machines.** With [another allocator and cheaper edits](large-heaps.md), which of those rows are met? And who turns stale in an edit? The counts are near both the stores of the largest hub (477) and those of one machine (417),
+whose depots all save their new configs to one disk at once. One machine cannot tell those apart, since it can run neither the whole fleet nor a disk for each part. So about half of the depots' machines will keep their depots' folders in memory.
+
 ## The set-up
 
 Commit 04790c65, as a release build with frame pointers: 30,000 depots, 100 hubs, 7 million sensors, 1,003 queries, 50 rules, a limit of 200 kB/s, and the peak load of about 260,000 readings a second.

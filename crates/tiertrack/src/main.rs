@@ -4,7 +4,10 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-use tiertrack::{broken_pipe, config_file, node};
+use tiertrack::{broken_pipe, config_file, heap, node};
+
+#[global_allocator]
+static HEAP: heap::Heap = heap::Heap;
 
 /// Keeps standing queries over remote sensors current while sending very little data.
 #[derive(Parser)]

@@ -93,6 +93,7 @@ pub fn run(
     Args { node, listen, advertise, roots, watched, watchers, archive, no_archive, store_limit }: Args,
 ) -> anyhow::Result<()> {
     crate::heap::keep_small(4);
+    crate::heap::allow_to_grow();
     node::block_on_with_workers(async {
         let stop = node::stop_signal()?;
         let dialer = node.dialer(Role::Hub)?;

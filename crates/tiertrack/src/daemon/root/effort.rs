@@ -12,6 +12,7 @@ use axum::http::StatusCode;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::handle::blocking;
+use crate::heap::resident;
 use crate::http::ApiError;
 
 /// Coldway's depots are shared out among this many.
@@ -26,13 +27,6 @@ const WEIGH_EVERY: Duration = Duration::from_millis(10);
 
 struct Stopped;
 struct TooLarge;
-
-/// The bytes of this process that are in memory.
-fn resident() -> usize {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let kilobytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB"));
-    kilobytes.and_then(|text| text.parse::<usize>().ok()).unwrap_or(0) << 10
-}
 
 /// `turn` is held until the work has ended, which is soon after this future is dropped.
 pub(super) async fn within<T: Send + 'static>(

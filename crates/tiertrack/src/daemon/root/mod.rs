@@ -131,6 +131,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     crate::heap::keep_small(8);
+    crate::heap::allow_to_grow();
     let consensus = runtime("consensus", 2)?;
     let general = runtime("api", std::thread::available_parallelism()?.get().min(MOST_API_THREADS))?;
     let data = args.node.data.clone();

@@ -24,6 +24,8 @@ use crate::http::ApiError;
 
 /// Answers wait while a change is applied. Depots that report every 2 s are stale after 7 s at the soonest.
 const LONGEST_CHANGE: Duration = Duration::from_secs(4);
+/// The log says where the time of so slow a change went.
+const WORTH_TELLING: Duration = Duration::from_millis(500);
 /// How often a change is tried again because one from another root came first.
 const ATTEMPTS: usize = 20;
 
@@ -124,12 +126,20 @@ impl Root {
             only_if.check(&catalog, &change)?;
             verdict.map_err(ApiError::bad_request)?;
             // One that is much slower, or paused, does the rest when it applies the change.
+            let tried = began.elapsed();
             if let Some(others) = others {
-                timeout(began.elapsed(), others).await.ok();
+                timeout(tried, others).await.ok();
             }
-            match self.commit(who.asks(self.dated(who, change.clone()).await?, Some(version))).await? {
-                Outcome::Overtaken => {}
-                outcome => return Ok(outcome),
+            let waited = began.elapsed() - tried;
+            let outcome = self.commit(who.asks(self.dated(who, change.clone()).await?, Some(version))).await?;
+            if began.elapsed() >= WORTH_TELLING {
+                let made = began.elapsed() - tried - waited;
+                tracing::info!(
+                    "a change took {tried:.2?} to try, {waited:.2?} more at other roots, and {made:.2?} to make"
+                );
+            }
+            if outcome != Outcome::Overtaken {
+                return Ok(outcome);
             }
         }
         Err(ApiError::unavailable("changes at other roots keep coming first, so this one was not made; ask again"))
