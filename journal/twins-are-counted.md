@@ -48,6 +48,13 @@ Until then an unbroken stream may be a paced queue, however long. Mosquitto show
 To doubt every site that is never silent would pair each door with its own past for good. So a broker that holds a message back behind faster traffic is [a limit](../docs/known-issues/limits.md#gateways-and-brokers).
 The price is a site whose messages at QoS 1 never pause for 250 ms and never pass 50 a second, and whose depot comes back to no queue. It stays in doubt until the next burst, so readings that are passed on to it wait, with an alarm.
 
+A second reader looked for a fact or a safe result in that limit, and found none that is worth its price. The two runs leave every log the same, which a test now shows.
+
+| Idea | Why not |
+|---|---|
+| Marks show that the broker is shared, so check a sensor's messages until one has no twin | A door that was quiet before its move has none. With marks, a bridge that dropped a message looks the same. And nothing would count at the new depot while the old one is dead, which is the commonest reason for a move |
+| Doubt a resumed session for longer | Any length leaves the same two runs, and holds up each pass for that long |
+
 ## Found by reading
 
 - A check's route went by the reach of a sensor's first and last pending readings, so the middle of a queue could miss an earlier depot. The index now keeps the greatest.
@@ -56,6 +63,8 @@ The price is a site whose messages at QoS 1 never pause for 250 ms and never pas
 ## What is left
 
 - A new disk does not know where its queue began. That is a limit if the old depot hears no more from the broker. If it does, the two could count back from the end, which was not built.
+- A parcel tells of 48 messages from 20 minutes at most. That was first listed as a limit, but it is [a bug](../docs/known-issues/stuck-or-late/new-messages-can-wait-as-twins-after-a-long-queue.md): `TellMore` could say where the queue began, and all since then could be told as one count.
+  To tell the older ones as one count unasked is not safe. Any that the other depot was never sent would use up its queue, and a true twin would then count twice. Past 20 minutes the inbox would have to leave a count for each topic and hash.
 - A hub reads no marks, and answers `Unknown` where they would matter.
 - The index keeps 100,000 marks, from a week at most. A depot that may lack some makes more twins.
 

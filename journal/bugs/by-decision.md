@@ -526,6 +526,8 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 - [One refused filter stopped all of a depot's MQTT readings](refused-filter-stopped-every-reading.md)
 - [A new message under a reused packet id was taken for a repeat](reused-packet-id.md)
 - [A broker's Server Keep Alive was ignored](server-keep-alive-ignored.md)
+- [A second move had no wait of its own for the broker](a-second-move-had-no-wait-for-the-broker.md)
+- [Two messages at one moment were taken for one](two-messages-at-one-moment.md)
 - [Twins were sought only for what a broker had brought since the move](twins-were-sought-only-for-a-broker.md)
 - [A message with two subscription ids was garbled](two-subscription-ids-garbled-a-message.md)
 - [A message without a time counted at both depots of a move](untimed-message-counted-at-both-depots.md)

@@ -56,6 +56,18 @@ What is left to try is to keep a first stop's answers, and to have the root say 
 
 **Seen, and left.** A repeat that is read by a newer mapping is rejected as a conflict, and raises `rejecting`, though it has counted once.
 
+## A second round
+
+A model that had not written twins ran the same kind of test, with imports and lost disks too. Five devices sent for 80 s: a door, pulses, timed messages, and requests with and without keys.
+A disk was lost only once a hub had its log. Imports were of the last minute, to the depot that had the sensor, and were made again after moves.
+
+| Broker | Runs | Sent | Twins | Too many | Too few |
+|---|---|---|---|---|---|
+| Shared | 5 | 1,232 | 345 | 0 | 8, since [a second move had no wait](../bugs/a-second-move-had-no-wait-for-the-broker.md) |
+| Its own | 4 | 1,008 | 24 | 0 | 0 |
+
+In the first three, the script's imports went to the wrong address, and were refused.
+
 ## The simulator's messages
 
 A third of its seeds now share a broker for messages without times too. Of the first 700, four then failed.

@@ -7,7 +7,7 @@ use tiertrack_protocol::notes::BUNDLE_BYTES;
 use tiertrack_protocol::relay::{Body, CoveredLog, Outcome, Parcel, Point, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{READING_AHEAD, RELAY_TIMEOUT, WIRED_LOSS};
-use tiertrack_protocol::twins::{Among, Arrival, Fate, Untimed, are_twins, pair};
+use tiertrack_protocol::twins::{Among, Arrival, Fate, Untimed, are_twins, is_of_another, pair};
 use tiertrack_query::{DepotId, MessageId, Millis, Reading, SensorNo, Stamp, StampFinder, TWINS_WITHIN, Time};
 use tiertrack_records::fetch::Filter;
 
@@ -103,16 +103,21 @@ impl Lookup {
             let is_twin = |(key, own, it): (_, i64, Stamp)| match stamp {
                 Some(stamp) => stamp.is_of_same(&it) && (own == value || it.id.outlasts_mappings()),
                 None => {
-                    it.stated.is_none()
+                    it.may_have_twin()
                         && are_twins((own, Untimed::of(&it, self.question.peer)), (value, untimed))
                         && spent.insert(key)
                 }
             };
+            let as_twin = untimed.map(|it| it.as_twin(Reading { sensor: 0, time, value }));
+            if near.clone().any(|(_, own)| own.1.zip(as_twin).is_some_and(|(own, it)| own.is_of_same(&it))) {
+                return Outcome::Taken;
+            }
             paired[index].unwrap_or_else(|| match counted.get(&(name, time)) {
                 _ if near.filter_map(|(&key, &(own, it))| Some((key, own, it?))).any(is_twin) => Outcome::Taken,
                 None if !found.is_whole || untimed.is_some_and(|it| it.age.earliest(time) < time - QUEUE_SOUGHT) => {
                     Outcome::Unknown
                 }
+                Some(&(_, Some(own))) if is_of_another(own, stamp, untimed) => Outcome::Conflict,
                 counted => Outcome::of(value, counted.map(|it| it.0)),
             })
         };
@@ -124,7 +129,8 @@ impl Lookup {
 fn reach(stamp: Option<Stamp>) -> Millis {
     match stamp {
         Some(Stamp { id: MessageId::Key { .. }, stated: None, .. }) => KEYS_SOUGHT,
-        stamp => stamp.map_or(TWINS_WITHIN, |it| it.reach()),
+        Some(Stamp { id: MessageId::Twin { .. }, .. }) | None => TWINS_WITHIN,
+        Some(stamp) => stamp.reach(),
     }
 }
 

@@ -154,7 +154,7 @@ pub enum Outcome {
     Absent,
     /// That depot has dealt with it.
     Taken,
-    /// Another value has counted under its sensor and time.
+    /// Another value has counted under its sensor and time, or another message has.
     Conflict,
     /// Ask again later.
     Unknown,
@@ -176,7 +176,7 @@ impl Outcome {
 pub struct Parcel {
     pub names: Vec<String>,
     block: Vec<u8>,
-    /// In order. Only the ids of requests and of frames mean the same at another depot.
+    /// In order. Only the ids of requests, frames and twins mean the same at another depot.
     #[serde(default)]
     stamps: Vec<ParcelStamp>,
     /// Each holds from the reading with this index on, and has the rest of an [`Untimed`].
@@ -190,7 +190,7 @@ pub struct Parcel {
     pub earlier: Vec<Earlier>,
 }
 
-type Waiting = (Age, Option<Millis>, bool);
+type Waiting = (Age, Option<Millis>, Millis, bool);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct ParcelStamp {
@@ -284,7 +284,9 @@ impl Parcel {
     /// Gives its readings their stamps, in order, for the depot that it goes to.
     pub fn with_stamps(mut self, peer: DepotId, all: impl Iterator<Item = Option<Stamp>> + Clone) -> Parcel {
         let untimed = all.clone().map(|stamp| Untimed::of(&stamp?, peer));
-        self.ages = (0..=u16::MAX).zip(untimed.clone().map(|it| it.map(|it| (it.age, it.lag, it.is_yours)))).collect();
+        self.ages = (0..=u16::MAX)
+            .zip(untimed.clone().map(|it| it.map(|it| (it.age, it.lag, it.shift, it.is_yours))))
+            .collect();
         self.ages.dedup_by_key(|it| it.1);
         self.ages.retain(|&it| it != (0, None));
         if !self.ages.is_empty() {
@@ -311,8 +313,9 @@ impl Parcel {
 
     /// That of the reading which has this place, if a broker brought it without a time.
     pub fn untimed(&self, index: usize) -> Option<Untimed> {
-        let (age, lag, is_yours) = self.ages[..self.ages.partition_point(|it| usize::from(it.0) <= index)].last()?.1?;
-        Some(Untimed { hash: u16::from_le_bytes(*self.hashes.get(index)?), age, lag, is_yours })
+        let (age, lag, shift, is_yours) =
+            self.ages[..self.ages.partition_point(|it| usize::from(it.0) <= index)].last()?.1?;
+        Some(Untimed { hash: u16::from_le_bytes(*self.hashes.get(index)?), age, lag, shift, is_yours })
     }
 
     /// What it tells of the messages before its readings of the sensor that has this place in `names`.

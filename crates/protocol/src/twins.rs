@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Age, DepotId, MessageId, Millis, Stamp, TWINS_WITHIN, Time};
+use tiertrack_query::{Age, DepotId, MessageId, Millis, Reading, Stamp, TWINS_WITHIN, Time};
 
 use crate::END_OF_TIME;
 
@@ -26,6 +26,8 @@ pub struct Untimed {
     pub age: Age,
     /// How long before its reading's time the depot's own broker sent it. One that was only passed on has no place in that order.
     pub lag: Option<Millis>,
+    /// How much later its reading's time is than the one that it was first passed on with.
+    pub shift: Millis,
     /// The depot that is told of it has passed it on itself, and so has no twin of it.
     pub is_yours: bool,
 }
@@ -40,14 +42,21 @@ impl Untimed {
             }
             _ => return None,
         };
-        Some(Untimed { hash: hash.wrapping_add(stamp.place as u16), age: stamp.age(), lag, is_yours })
+        let shift = if let MessageId::Passed { at, .. } = stamp.id { stamp.time.saturating_sub(at) } else { 0 };
+        Some(Untimed { hash: hash.wrapping_add(stamp.place as u16), age: stamp.age(), lag, shift, is_yours })
     }
 
-    /// The id that it is logged with, once this depot has passed it on. The other may have a `mark` of the same message.
-    pub fn passed_by(self, from: DepotId, mark: Option<Stamp>) -> MessageId {
+    /// The id that it is logged with, once this depot has passed it on with this time. The other may have a `mark` of the same message.
+    pub fn passed_by(self, (from, time): (DepotId, Time), mark: Option<Stamp>) -> MessageId {
         let published_from = mark.map_or(Time::MIN, |it| it.age().waited_from().unwrap_or(it.time));
         let age = self.age.map(|it| it.max(published_from));
-        MessageId::Passed { from, hash: self.hash, age, came_at: mark.map(|it| it.time) }
+        let at = time.saturating_sub(self.shift);
+        MessageId::Passed { from, hash: self.hash, at, age, came_at: mark.map(|it| it.time) }
+    }
+
+    /// What its reading is known by at a depot that has been passed it too, or has left it to an operator.
+    pub fn as_twin(self, reading: Reading) -> Stamp {
+        Stamp { id: self.passed_by((0, reading.time), None), count: 1, ..Stamp::default() }.of(reading).as_twin()
     }
 
     /// Given its reading's time: the earliest that another depot can have given to it, and when it came.
@@ -66,6 +75,16 @@ impl Untimed {
 pub fn are_twins((value, one): (i64, Option<Untimed>), (other_value, other): (i64, Option<Untimed>)) -> bool {
     let have_one_hash = one.zip(other).is_some_and(|(one, other)| one.hash == other.hash);
     value == other_value && !have_one_hash && one.into_iter().chain(other).all(Untimed::is_prompt)
+}
+
+/// Whether the reading that has counted with the stamp `own` is of another message than one that is asked about, which has its time and no
+/// twin. The question has that one's `stamp` if its id is shared, and is `untimed` if [`pair`] has compared it.
+pub fn is_of_another(own: Stamp, stamp: Option<Stamp>, untimed: Option<Untimed>) -> bool {
+    let is_told_apart = match stamp {
+        Some(stamp) => stamp.stated.is_none() && !stamp.is_of_same(&own),
+        None => untimed.is_some(),
+    };
+    is_told_apart && own.stated.is_none() && own.id != MessageId::None
 }
 
 /// What has become of a message at one depot.
@@ -281,7 +300,7 @@ fn pair_among(
         if *firsts.entry((time, untimed.hash)).or_insert(no) != no {
             continue;
         }
-        let Untimed { hash, age, lag, is_yours } = untimed;
+        let Untimed { hash, age, lag, is_yours, .. } = untimed;
         let run = Run { hash, time: untimed.span(time).1, age, count: 1, is_counted: false };
         let (equals, told) = (by_hash.entry(hash).or_default(), Told { run, place: Place::Reading(no), is_yours });
         let is_same =
@@ -435,7 +454,7 @@ mod tests {
     use super::*;
 
     fn pulse(age: Age) -> Untimed {
-        Untimed { hash: 1, age, lag: Some(0), is_yours: false }
+        Untimed { hash: 1, age, lag: Some(0), shift: 0, is_yours: false }
     }
 
     fn arrivals(fate: Fate, age: Age, times: impl IntoIterator<Item = Time>) -> Vec<Arrival> {

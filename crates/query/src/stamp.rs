@@ -32,9 +32,12 @@ pub enum MessageId {
     /// The same where it states none. It came at `at`, when the broker was known to be done with all that had come by `settled_to`. If it
     /// `is_marked` as a repeat, its first sending may have come at any time between.
     Delivery { id: u16, hash: u16, is_marked: bool, settled_to: Time, at: Time, age: Age },
-    /// A delivery to another depot, which has passed its reading on. It tells no repeat, but a third depot may have taken the message too.
+    /// A message that another depot dated `at`, and whose reading has been passed on. A third depot may have taken the message too.
     /// If this depot's broker sent it as well, `came_at` is the time of its [mark](Stamp::as_mark).
-    Passed { from: DepotId, hash: u16, age: Age, came_at: Option<Time> },
+    Passed { from: DepotId, hash: u16, at: Time, age: Age, came_at: Option<Time> },
+    /// One that was left to an operator, who alone can say whether it is like another. It was first dated `at`, and `since` is the
+    /// last bits of when it began to wait.
+    Twin { hash: u16, since: u16, at: Time },
 }
 
 /// When a broker's message was published.
@@ -89,7 +92,7 @@ impl MessageId {
 
     /// Whether it is the same at every depot. A packet id is only one session's.
     pub fn is_shared(self) -> bool {
-        matches!(self, MessageId::Key { .. } | MessageId::Frame { .. })
+        matches!(self, MessageId::Key { .. } | MessageId::Frame { .. } | MessageId::Twin { .. })
     }
 
     /// When the first sending of a broker's message without a time may have come.
@@ -127,6 +130,23 @@ impl Stamp {
 
     pub fn is_mark(&self) -> bool {
         self.count == 0 && matches!(self.id, MessageId::Delivery { .. })
+    }
+
+    /// What the stamp of a message from a broker or another depot becomes, once its reading is left to an operator. It is then like no other.
+    pub fn as_twin(self) -> Stamp {
+        // One message becomes the same twin at whatever depot, since a pass whose reply is lost may be made again to another.
+        let (hash, at) = match self.id {
+            MessageId::Delivery { hash, .. } => (hash.wrapping_add(self.place as u16), self.time),
+            MessageId::Passed { hash, at, .. } => (hash, at),
+            _ => return self,
+        };
+        let since = self.age().waited_from().unwrap_or(0) as u16;
+        Stamp { id: MessageId::Twin { hash, since, at }, place: 0, ..self }
+    }
+
+    /// Whether another depot may have made a reading of the same message, which only its nearness would show.
+    pub fn may_have_twin(&self) -> bool {
+        self.stated.is_none() && !matches!(self.id, MessageId::Twin { .. })
     }
 
     /// One for each of its readings.
@@ -167,7 +187,7 @@ impl Stamp {
     pub fn reach(&self) -> Millis {
         match (self.id, self.stated) {
             (MessageId::Frame { .. }, _) => FRAME_REPEATS_WITHIN,
-            (_, Some(_)) => 0,
+            (_, Some(_)) | (MessageId::Twin { .. }, _) => 0,
             (MessageId::Key { .. }, None) => KEY_REPEATS_WITHIN,
             (_, None) => TWINS_WITHIN,
         }
@@ -192,9 +212,15 @@ impl Stamp {
 
     /// Whether the two are of the same reading in one message, given that they are of one sensor.
     pub fn is_of_same(&self, other: &Stamp) -> bool {
-        use MessageId::{Delivery, Frame, Key, Packet};
+        use MessageId::{Delivery, Frame, Key, Packet, Passed, Twin};
         let is_same_message = match (self.id, other.id) {
             (Key { .. }, Key { .. }) => self.id == other.id,
+            (Passed { from, hash, at, .. }, Passed { from: other_from, hash: other_hash, at: other_at, .. })
+                if (from, hash, at) == (other_from, other_hash, other_at) =>
+            {
+                true
+            }
+            (Passed { .. } | Twin { .. }, Passed { .. } | Twin { .. }) => self.as_twin().id == other.as_twin().id,
             (Frame { .. }, Frame { .. }) => {
                 let apart = self.stated.zip(other.stated).map(|(a, b)| a.abs_diff(b));
                 self.id == other.id && apart.is_some_and(|it| it < FRAME_REPEATS_WITHIN as u64)

@@ -22,6 +22,8 @@ pub(crate) struct StampCoder {
     wait_step: Field,
     waited_from: Time,
     sender: Field,
+    /// From the last stamp's time to the one that a reading was passed on under, or left to an operator.
+    first_time: Field,
     has_come: Odds,
     /// These two by whether the id is the last one's.
     sensor: [Field; 2],
@@ -38,7 +40,11 @@ impl StampCoder {
         let last = self.last;
         let is_same = self.is_same_id.code(coder, given.id == last.id);
         let id = if is_same { last.id } else { self.code_id(coder, logged_at, given.id) };
-        let (anchor, context) = if is_same && id != MessageId::None { (last.time, 1) } else { (logged_at, 0) };
+        let (anchor, context) = match id {
+            MessageId::Passed { at, .. } | MessageId::Twin { at, .. } => (at, 1),
+            _ if is_same && id != MessageId::None => (last.time, 1),
+            _ => (logged_at, 0),
+        };
         let first = against(&mut self.sensor[context], coder, last.sensors.1.into(), given.sensors.0.into());
         let sensors = (first as u16, against(&mut self.width, coder, first, given.sensors.1.into()) as u16);
         let place = self.place.code(coder, given.place.into()) as u32;
@@ -67,7 +73,8 @@ impl StampCoder {
                 };
                 (kind, id.into(), hash.into(), (settled_to, at))
             }
-            MessageId::Passed { from, hash, .. } => (6, from.into(), hash.into(), (0, 0)),
+            MessageId::Passed { from, hash, at, .. } => (6, from.into(), hash.into(), (0, at)),
+            MessageId::Twin { hash, since, at } => (8, since.into(), hash.into(), (0, at)),
         };
         let (age, came_at) = match given {
             MessageId::Delivery { age, .. } => (age, None),
@@ -94,11 +101,17 @@ impl StampCoder {
             6 => MessageId::Passed {
                 from: self.sender.code(coder, number as i64) as u32,
                 hash: plain(coder, hash.into(), 2) as u16,
+                at: against(&mut self.first_time, coder, self.last.time, at),
                 age: self.code_age(coder, age),
                 came_at: self
                     .has_come
                     .code(coder, came_at.is_some())
                     .then(|| against(&mut self.span[0], coder, logged_at, came_at.unwrap_or(0))),
+            },
+            8 => MessageId::Twin {
+                hash: plain(coder, hash.into(), 2) as u16,
+                since: plain(coder, number, 2) as u16,
+                at: against(&mut self.first_time, coder, self.last.time, at),
             },
             _ => MessageId::None,
         }
@@ -184,11 +197,13 @@ mod tests {
                 |no, at, hash| MessageId::Passed {
                     from: 900,
                     hash: hash as u16,
+                    at,
                     age: Age::Since(7),
                     came_at: (no > 1000).then_some(at - 9000),
                 },
                 false,
             ),
+            bytes_for_each(|_, at, hash| MessageId::Twin { hash: hash as u16, since: 7, at }, false),
         ];
         println!("{costs:.1?}");
         assert!(costs.iter().all(|&bytes| bytes < 16.0), "{costs:?}");

@@ -8,11 +8,12 @@ use tiertrack_protocol::message::DepotToHub;
 use tiertrack_protocol::relay::{Body, Outcome, Parcel, Point, Relayed};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{CHECK_TIMEOUT, RELAY_TIMEOUT};
-use tiertrack_protocol::twins::Among;
+use tiertrack_protocol::twins::{Among, is_of_another};
 use tiertrack_protocol::{Conn, Now};
 use tiertrack_query::{DepotId, Doubt, Found, Gap, Log, Mark, Millis, Reading, Stamp, Time};
 
 use super::twins::{Findings, Twin};
+use crate::stamps::StampReader;
 use crate::{Depot, Incoming, IntakeError, Origin};
 
 /// Further questions of each kind go unanswered, and are asked again.
@@ -147,8 +148,9 @@ impl<L: Log> Depot<L> {
                 outcomes[index] = Outcome::Taken;
                 let (twin, mark) =
                     if let Some(&Twin::Uncounted(mark)) = twin { (None, Some(mark)) } else { (twin, None) };
-                let id = parcel.untimed(index).filter(|_| twin.is_none()).map(|it| it.passed_by(message.peer, mark));
+                let id = parcel.untimed(index).map(|it| it.passed_by((message.peer, time), mark));
                 let passed = id.map(|id| Stamp { id, count: 1, ..Stamp::default() }.of(reading));
+                let passed = if twin.is_some() { passed.map(Stamp::as_twin) } else { passed };
                 stamps.extend(parcel.stamp_of(index, reading).or(passed).map(|stamp| ((reading.sensor, time), stamp)));
                 let doubt = match twin {
                     Some(Twin::Same) => continue,
@@ -248,9 +250,21 @@ impl<L: Log> Depot<L> {
             return Ok(());
         }
         earlier.entry(name).or_insert(findings.earlier);
+        let mut stamps = StampReader::default();
         for &(_, point @ Point { time, value }) in &readings[near] {
             let stamp =
                 numbers.last().and_then(|&sensor| parcel.stamp_of(outcomes.len(), Reading { sensor, time, value }));
+            let untimed = parcel.untimed(outcomes.len());
+            let own = numbers.last().zip(untimed).map(|(&sensor, it)| it.as_twin(Reading { sensor, time, value }));
+            match own.map(|own| self.has_counted(now, Incoming { sensor, time, value }, own)) {
+                None | Some(Ok(false)) => {}
+                Some(Ok(true)) => {
+                    outcomes.push(Outcome::Taken);
+                    continue;
+                }
+                Some(Err(IntakeError::Log(error))) => return Err(error),
+                Some(Err(_)) => break,
+            }
             let found = match stamp.map(|stamp| self.find_sending(now, Incoming { sensor, time, value }, stamp)) {
                 Some(Ok(found)) => found,
                 Some(Err(IntakeError::Log(error))) => return Err(error),
@@ -263,7 +277,16 @@ impl<L: Log> Depot<L> {
                     None => self.log.find(&numbers, time)?,
                 },
             };
+            let may_be_taken = match found {
+                Found::There(own) => own.time == time && (stamp.is_some() || untimed.is_some()),
+                // That may be said of another sending's time, if one is pending here.
+                Found::Absent => stamp.is_some(),
+                Found::Lacks(_) => false,
+            };
+            let is_rival =
+                may_be_taken && stamps.of(self, sensor, time)?.is_some_and(|own| is_of_another(own, stamp, untimed));
             outcomes.push(match found {
+                _ if is_rival => Outcome::Conflict,
                 Found::There(logged) => Outcome::of(point.value, Some(logged.value)),
                 Found::Absent => Outcome::Absent,
                 Found::Lacks(gap) if self.fetch_gap(gap) && may_wait => {

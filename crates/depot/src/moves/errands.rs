@@ -19,6 +19,7 @@ use tiertrack_query::{DepotId, Doubt, Log, SensorNo, Time, Version};
 
 use super::arrivals::{Depth, Past};
 use crate::pending::{AT_ONCE, Kept, Position};
+use crate::stamps::as_told;
 use crate::{Depot, IntakeError, Origin};
 
 /// The readings in a route's first parcel, and in each that follows a failure. So a depot that is away for a week costs little.
@@ -191,7 +192,7 @@ impl<L: Log> Depot<L> {
     /// Notes in `flight` what it tells of earlier messages. That comes from `pasts`, or else from its last stop.
     fn pack(&self, peer: DepotId, flight: &mut InFlight, pasts: &BTreeMap<String, Past>) -> Parcel {
         let readings = flight.kept.iter().map(|it| (self.name_of(it.sensor), Point { time: it.time, value: it.value }));
-        let stamps = flight.kept.iter().map(|it| self.pending.stamp_of(it));
+        let stamps = flight.kept.iter().map(|it| Some(as_told(self.pending.stamp_of(it)?, it.value)));
         let mut parcel = Parcel::pack(&Vec::from_iter(readings)).with_stamps(peer, stamps);
         if pasts.is_empty() && flight.earlier.is_empty() {
             return parcel;
@@ -255,15 +256,17 @@ impl<L: Log> Depot<L> {
         self.mark_pending(now, &[with(Outcome::Taken), with(Outcome::Alike)].concat())?;
         let is_deepened = !with(Outcome::TellMore).is_empty()
             && std::mem::replace(&mut self.errands.0.entry(route.clone()).or_default().depth, Depth::All) != Depth::All;
-        let mut settled = usize::from(is_deepened)
-            + self.resolve(now, &with(Outcome::Taken))?
-            + self.reject_pending(now, conflict, &with(Outcome::Conflict))?;
+        let mut settled = usize::from(is_deepened) + self.resolve(now, &with(Outcome::Taken))?;
         let (mut absent, mut unknown) = (with(Outcome::Absent), flight.unknown.clone());
         if matches!(route, Route::Check(..)) {
             settled += self.keep_as_twins(now, &with(Outcome::Alike))?;
+            settled += self.date_anew(now, &with(Outcome::Conflict))?;
+            let rivals = Vec::from_iter(with(Outcome::Conflict).into_iter().filter(|it| self.pending.has(it)));
+            settled += self.reject_pending(now, conflict, &rivals)?;
             let accepted = Vec::from_iter(with(Outcome::Unknown).into_iter().filter(|it| self.is_being_accepted(it)));
             unknown.extend(&accepted);
             absent.extend(accepted);
+            absent.retain(|it| self.pending.has(it));
             absent.sort_unstable();
         }
         if matches!(route, Route::Check(..)) && !absent.is_empty() {

@@ -27,8 +27,8 @@ use crate::rebase::{Rebuilding, Switch};
 pub struct Releasing {
     /// If it has a broker: that has no more messages from before the depot heard of this version.
     queue_taken: Option<Version>,
-    /// When it stops waiting for the broker.
-    until: Option<Mono>,
+    /// When it stops waiting for the broker, for the stays that had ended by each version.
+    until: BTreeMap<Version, Mono>,
     /// It is done with its broker for the stays that had ended by this version, though their release may wait for checks.
     pub(super) drained: Version,
     /// After a failure.
@@ -47,25 +47,27 @@ impl<L: Log> Depot<L> {
     /// Call if it has a broker: with zero at the start, and then whenever it has taken all that was queued when it heard of a fleet.
     /// Call again with the same at each sign that the queue goes on, and it waits for the broker afresh.
     pub fn note_queue_taken(&mut self, fleet: Version) {
-        (self.releasing.queue_taken, self.releasing.until) = (Some(fleet), None);
+        (self.releasing.queue_taken, self.releasing.until) = (Some(fleet), BTreeMap::new());
     }
 
     /// Returns when to call again.
     pub(super) fn release_if_due(&mut self, now: Now) -> Mono {
         let Some(version) = self.last_unreleased(Version::MAX) else {
-            self.releasing.until = None;
+            self.releasing.until.clear();
             return Mono::NEVER;
         };
-        let until = *self.releasing.until.get_or_insert(now.mono + RELEASE_WAIT);
-        if self.releasing.queue_taken.is_some_and(|fleet| fleet < version) && now.mono < until {
-            return until;
-        }
+        let Releasing { queue_taken, until, .. } = &mut self.releasing;
+        until.entry(version).or_insert(now.mono + RELEASE_WAIT);
+        let waited_for = until.iter().filter(|it| *it.1 <= now.mono).map(|it| *it.0).max();
+        let next_at = until.values().copied().find(|&at| now.mono < at).unwrap_or(Mono::NEVER);
+        let done_to = queue_taken.map_or(version, |fleet| fleet.max(waited_for.unwrap_or(0)));
+        let Some(version) = self.last_unreleased(done_to.saturating_add(1)) else { return next_at };
         if self.releasing.has_broker() && self.dates_for_a_leaver(now) {
             return now.mono + REDIAL_EVERY;
         }
         if now.mono >= self.releasing.retry_at && self.session.is_some() && self.check_can_settle().is_ok() {
             self.releasing.drained = version;
-            match self.release_what_is_checked(now) {
+            match self.release_what_is_checked(now, version) {
                 Ok(true) => return now.mono,
                 Ok(false) => {}
                 Err(error) => {
@@ -83,12 +85,12 @@ impl<L: Log> Depot<L> {
         versions.filter(|&it| self.log.tip().facts.released < it && it < before).max()
     }
 
-    /// Releases the stays that ended before any whose own readings are being checked. Returns whether there were any.
-    fn release_what_is_checked(&mut self, now: Now) -> io::Result<bool> {
+    /// Releases the stays that ended by this version, and before any whose own readings are being checked. Returns whether there were any.
+    fn release_what_is_checked(&mut self, now: Now, by: Version) -> io::Result<bool> {
         self.follow_pending()?;
         let checked = self.all_waits(now).filter(|it| it.1 == Wait::MovedHere);
         let ends = checked.filter_map(|(no, _, times)| self.stay_that_checks(no, &times)?.1.left.as_ref());
-        let Some(version) = self.last_unreleased(ends.map(|it| it.version).min().unwrap_or(Version::MAX)) else {
+        let Some(version) = self.last_unreleased(ends.map(|it| it.version).fold(by + 1, Version::min)) else {
             return Ok(false);
         };
         self.log_records(now, vec![Record::Release(version)]).map(|()| true)

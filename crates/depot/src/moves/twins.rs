@@ -161,7 +161,7 @@ impl<L: Log> Search<'_, L> {
         }
         let peer = self.peer;
         let is_twin = |own: Point, stamp: Option<Stamp>| {
-            stamp.is_none_or(|it| it.stated.is_none())
+            stamp.is_none_or(|it| it.may_have_twin())
                 && are_twins((own.value, stamp.as_ref().and_then(|it| Untimed::of(it, peer))), (value, untimed))
         };
         let (first, last) = (time.saturating_sub(TWINS_WITHIN), time.saturating_add(TWINS_WITHIN));

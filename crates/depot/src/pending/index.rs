@@ -151,6 +151,12 @@ impl PendingIndex {
         self.suspect.range(bounds(sensor, time..=time)).next().copied()
     }
 
+    /// The last that has one of these times, so that a depot must give it to no other message. One that may be a thief's holds none.
+    pub fn last_to_hold(&self, sensor: SensorNo, times: RangeInclusive<Time>) -> Option<Kept> {
+        let twin = self.suspect.range(bounds(sensor, times.clone())).rfind(|it| it.doubt == Doubt::Twin);
+        twin.copied().max(self.within(sensor, times).next_back())
+    }
+
     /// Those that have any, in order.
     pub fn sensors(&self) -> impl Iterator<Item = SensorNo> {
         let next = |&sensor: &SensorNo| {

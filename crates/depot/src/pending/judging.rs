@@ -14,7 +14,8 @@ use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_query::{Batch, Doubt, Gap, Log, Reading, Record, SensorNo, Stamp, Time};
 
 use super::index::{Kept, Position};
-use crate::{Depot, Incoming, IntakeError, Origin};
+use crate::judging::Draft;
+use crate::{Depot, Incoming, IntakeError, Origin, Receipt};
 
 /// So many readings share a sync, and hold up a report by only a few milliseconds.
 pub const AT_ONCE: usize = 2048;
@@ -122,21 +123,31 @@ impl<L: Log> Depot<L> {
         Ok(count)
     }
 
-    /// Leaves these to an operator, since another depot has counted equal ones. They lose their stamps, so as not to be asked about again.
-    pub(crate) fn keep_as_twins(&mut self, now: Now, kept: &[Kept]) -> io::Result<usize> {
+    /// Leaves these to an operator, since another depot has counted equal ones. They get ids of their own, so as not to be paired again.
+    pub(crate) fn keep_as_twins(&mut self, now: Now, kept: &[Kept]) -> Result<usize, IntakeError> {
         self.follow_pending()?;
-        let new =
-            kept.iter().filter(|it| self.pending.has(it) && self.pending.suspect_at(it.sensor, it.time).is_none());
-        let records = Vec::from_iter(new.map(|&Kept { sensor, time, value, .. }| Record::Pending {
-            reading: Reading { sensor, time, value },
-            doubt: Doubt::Twin,
-        }));
-        if !records.is_empty() {
+        let twins = kept.iter().filter_map(|it| Some((*it, self.pending.stamp_of(it)?.as_twin(), Doubt::Twin)));
+        // A broker may have sent one again.
+        let is_new = |(kept, stamp, _): &(Kept, Stamp, Doubt)| {
+            self.pending.suspect_at(kept.sensor, kept.time).and_then(|it| self.pending.stamp_of(&it)) != Some(*stamp)
+        };
+        Ok(self.keep_anew(now, &Vec::from_iter(twins.filter(is_new)))? + self.resolve(now, kept)?)
+    }
+
+    /// Ends the wait of each, and in the same batch keeps its value under this stamp and its time, for this doubt. Returns how many.
+    pub(crate) fn keep_anew(&mut self, now: Now, all: &[(Kept, Stamp, Doubt)]) -> Result<usize, IntakeError> {
+        let (mut draft, old) = (Draft::default(), Vec::from_iter(all.iter().map(|it| it.0)));
+        for &(Kept { sensor, value, kept_at, .. }, stamp, doubt) in all {
+            let reading = Reading { sensor, time: stamp.time, value };
+            draft.stamps.push(stamp.of(reading));
+            draft.others.push(Record::Pending { reading, doubt });
             // The end of a wait goes by the log time at which that began.
-            self.sealed = kept.iter().fold(self.sealed, |sealed, it| sealed.max(it.kept_at));
-            self.log_records(now, records)?;
+            self.sealed = self.sealed.max(kept_at);
         }
-        self.resolve(now, kept)
+        draft.others.extend(self.pending.resolutions(&old).into_iter().map(Record::Resolved));
+        self.log_draft(now, None, draft, Receipt::default())?;
+        self.follow_pending()?;
+        Ok(all.len())
     }
 
     /// For each sensor that has pending readings, in order, the ranges of their times that wait for one thing.

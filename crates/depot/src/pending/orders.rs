@@ -31,6 +31,8 @@ pub(crate) struct Order {
     until: Mono,
     /// How many of the chosen readings were pending when it came.
     pending: usize,
+    /// How many of those waited only for an operator. One that is accepted may then wait to be passed on.
+    vouched_for: usize,
     unchecked: usize,
 }
 
@@ -50,7 +52,8 @@ impl<L: Log> Depot<L> {
         if self.session.as_ref().is_none_or(|session| session.conn != from.0) {
             return;
         }
-        let order = Order { from, action, chosen, until: now.mono + CHECKED_WITHIN, pending: 0, unchecked: 0 };
+        let order =
+            Order { from, action, chosen, until: now.mono + CHECKED_WITHIN, pending: 0, vouched_for: 0, unchecked: 0 };
         match self.obey(now, order) {
             Ok(order) if action == PendingAction::Accept && self.awaits_checks(now, &order) => {
                 self.open_order.replace(order).into_iter().for_each(|earlier| self.answer_order(now, earlier));
@@ -72,7 +75,8 @@ impl<L: Log> Depot<L> {
             PendingAction::Accept => self.accept(now, &kept, &BTreeSet::new())?,
             _ => self.mark_pending(now, &kept).and_then(|()| self.resolve(now, &kept)).map(|_| 0)?,
         };
-        Ok(Order { pending, unchecked, ..order })
+        let vouched_for = kept.iter().filter(|it| it.doubt.awaits_operator()).count();
+        Ok(Order { pending, vouched_for, unchecked, ..order })
     }
 
     /// Counts those that have not counted here. Returns how many of them may have all the same, in a gap or as one of the `unknown`.
@@ -129,7 +133,7 @@ impl<L: Log> Depot<L> {
     fn answer_order(&mut self, now: Now, order @ Order { from: (conn, id), chosen, .. }: Order) {
         let list = self.list(now, chosen);
         let list = PendingList {
-            settled: (order.pending as u32).saturating_sub(list.pending),
+            settled: (order.pending as u32).saturating_sub(list.pending).max(order.vouched_for as u32),
             unchecked: order.unchecked as u32,
             more: self.chosen(now, chosen).any(|it| order.can_settle(it.0)),
             ..list

@@ -255,7 +255,7 @@ impl<'a, L: Log> Dater<'a, L> {
         let depot = self.depot;
         let earlier = || {
             let numbers = depot.numbering.all_of_name(sensor).iter();
-            let pending = numbers.filter_map(|&no| Some(depot.pending.within(no, arrival..=horizon).next_back()?.time));
+            let pending = numbers.filter_map(|&no| Some(depot.pending.last_to_hold(no, arrival..=horizon)?.time));
             let taken = depot.last_time_of(sensor).into_iter().chain(depot.stamps.last_dates.get(&name).copied());
             taken.chain(pending).filter(|&time| time <= horizon).max()
         };

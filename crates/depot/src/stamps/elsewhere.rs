@@ -8,7 +8,7 @@ use std::io;
 use tiertrack_protocol::Now;
 use tiertrack_query::{Age, Found, Gap, Log, MessageId, Millis, SensorNo, Stamp, Time};
 
-use super::Dater;
+use super::{Dater, StampReader};
 use crate::{Depot, Incoming, IntakeError};
 
 impl<L: Log> Depot<L> {
@@ -28,6 +28,14 @@ impl<L: Log> Depot<L> {
         let resets =
             self.log.tip().facts.resets.iter().filter(|it| reach > 0 && (gap.after..=gap.to + reach).contains(&it.0));
         resets.map(|it| it.1).fold(gap.newest, Time::max) + reach
+    }
+
+    /// Whether a reading with this stamp's id has counted, under whatever time.
+    pub(crate) fn has_counted(&mut self, now: Now, mut reading: Incoming, stamp: Stamp) -> Result<bool, IntakeError> {
+        self.search_for_stamped(now, [stamp].into_iter())?;
+        let first = Dater::new(self, now).recognise(&mut reading, stamp)?.is_repeat.then_some(reading.time);
+        let own = first.map(|time| StampReader::default().of(self, reading.sensor, time)).transpose()?;
+        Ok(own.flatten().is_some_and(|it| it.is_of_same(&stamp)))
     }
 
     /// Looks for another depot's reading by its message's id. The stamp has a number of its sensor here.

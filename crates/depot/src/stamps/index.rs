@@ -54,7 +54,10 @@ impl Heading {
     pub fn of(stamp: &Stamp, name: SensorNo) -> Option<(Heading, Time)> {
         Some(match stamp.id {
             _ if stamp.is_mark() => (Heading::of_marks(name), stamp.time),
-            MessageId::None | MessageId::Passed { .. } => return None,
+            MessageId::None => return None,
+            MessageId::Passed { hash, at, .. } | MessageId::Twin { hash, at, .. } => {
+                (Heading(Kind::Delivery, 1 << 32 | u64::from(hash)), at)
+            }
             MessageId::Key { key, .. } => (Heading(Kind::Key, key), 0),
             MessageId::Frame { count, .. } => {
                 (Heading(Kind::Frame, u64::from(count) << 16 | u64::from(name)), stamp.stated?)

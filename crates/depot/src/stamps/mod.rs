@@ -24,6 +24,7 @@ use tiertrack_query::{
     Batch, FRAME_REPEATS_WITHIN, Found, Log, MessageId, Millis, Reading, Record, Stamp, StampFinder, Time,
 };
 
+pub(crate) use self::clashes::as_told;
 pub(crate) use self::dating::{Dater, Stamping};
 pub(crate) use self::index::StampIndex;
 use crate::intake::{Item, Offer};
@@ -180,7 +181,8 @@ impl<L: Log> Depot<L> {
         let from = stamps.filter_map(|it| match it.id {
             MessageId::Key { .. } => Some(self.before_resets(it.time.min(self.clock.at(now)), KEYS_FETCHED)),
             MessageId::Packet { .. } => Some(self.searched_for(now, it.stated.unwrap_or(it.time))),
-            MessageId::None | MessageId::Passed { .. } => Some(self.searched_for(now, it.stated.unwrap_or(it.time))),
+            MessageId::None => Some(self.searched_for(now, it.stated.unwrap_or(it.time))),
+            MessageId::Passed { at, .. } | MessageId::Twin { at, .. } => Some(self.searched_for(now, at)),
             id => Some(self.searched_for(now, sent_since(id, it.time)?)),
         });
         from.min().map_or(Ok(()), |from| self.search_stamps(from))

@@ -136,6 +136,9 @@ impl<'a, L: Log> Sightings<'a, L> {
                 (pending.next().map(|it| (it.kept_at, it.value)), Standing::Uncounted)
             }
         };
+        // One that counts later is stamped again then. This one may have been given another time, and left its own to another message.
+        let has_waited = beside.is_some() && earlier.is_some_and(|it| it.0 > stamped_at);
+        let standing = if has_waited { Standing::Uncounted } else { standing };
         let value = beside.or(earlier.filter(|it| it.0 <= stamped_at).map(|it| it.1));
         Ok(value.map(|value| Sighting { stamp, value, standing }))
     }

@@ -203,22 +203,28 @@ fn a_loss_of_an_old_images_own_readings_is_dated_before_they_were_logged() {
 
 /// Gives the order as the API does, and returns the depot's answer.
 pub(super) fn accept(world: &mut World) -> PendingList {
+    accept_at(world, NEW).expect("there is an answer")
+}
+
+/// There may be no answer while the budget is short.
+pub(super) fn accept_at(world: &mut World, depot: crate::roster::Node) -> Option<PendingList> {
     let (depot, action, chosen) =
-        (NEW.name(), PendingAction::Accept, Chosen { sensor: None, from: 0, to: END_OF_TIME });
+        (depot.name(), PendingAction::Accept, Chosen { sensor: None, from: 0, to: END_OF_TIME });
     let change = Change::SettlePending { depot: depot.clone(), action, chosen: chosen.clone() };
     let time = world.control.time(world.now);
     world.control.administer(world.now, Command::Admin { who: "operator".into(), time, change }, None);
     world.run_for(100).unwrap();
     let root = &mut world.control.roots[0];
     let (now, sessions) = (root.clock.now(world.now), root.sessions.as_mut().unwrap());
+    // A depot obeys no order twice.
     sessions
-        .inquire(now, &world.control.state, 2, &Inquiry::Pending { depot, action, chosen }, Duration::ZERO)
+        .inquire(now, &world.control.state, time as u64, &Inquiry::Pending { depot, action, chosen }, Duration::ZERO)
         .unwrap();
     world.run_for(6000).unwrap();
     let root = &mut world.control.roots[0];
     let results = root.sessions.as_mut().unwrap().inquiry_results(root.clock.now(world.now), &world.control.state);
-    let [(_, InquiryResult::Pending(Some(list)))] = &results[..] else { panic!("there is no answer: {results:?}") };
-    PendingList::clone(list)
+    let [(_, InquiryResult::Pending(list))] = &results[..] else { panic!("the order has no result: {results:?}") };
+    list.as_deref().cloned()
 }
 
 /// Four of the ten are covered at the old depot, and it has logged three more since it was cut off.

@@ -7,6 +7,7 @@ mod cases;
 mod devices;
 mod door;
 mod earlier;
+mod one_moment;
 mod oracle;
 mod scene;
 mod two_depots;

@@ -39,6 +39,8 @@ pub struct Scene {
     pub doors: BTreeMap<Node, Door>,
     backups: BTreeMap<usize, MemoryFiles>,
     pub brokers: Vec<Broker>,
+    /// Whether requests without times have keys.
+    pub has_keys: bool,
     /// Every depot is sent what has a time of its own, as by one broker.
     pub is_shared: bool,
     /// And what has none.
@@ -82,6 +84,7 @@ impl Scene {
             brokers,
             is_shared,
             losses,
+            has_keys: true,
             shares_untimed: false,
             off_broker: None,
             stalled: None,
@@ -140,6 +143,33 @@ impl Scene {
             self.brokers[depot].publish(message, way.sensor(), way.text(value, time, message));
         }
         message
+    }
+
+    /// As [`Scene::send`], for a device that this depot's gateway has heard, wherever the fleet has it. A request is made once, and at once.
+    pub fn send_at(&mut self, depot: usize, way: Way, value: i64) -> Result<()> {
+        let site = std::mem::replace(&mut self.sites[way as usize], depot);
+        self.send(way, value, 0);
+        if let Some(request) = self.requests.pop_if(|_| !way.is_by_broker()) {
+            ensure!(self.post(&request)?, "d{depot} has not taken a request");
+        }
+        self.sites[way as usize] = site;
+        Ok(())
+    }
+
+    /// Every depot that runs comes to its broker now, so that they date their queues alike.
+    pub fn connect_together(&mut self) {
+        (self.off_broker, self.stalled) = (None, None);
+        for depot in 0..DEPOTS {
+            if self.is_open(Node::Depot(depot)) && self.door(Node::Depot(depot)).held.is_none() {
+                self.connect(depot);
+            }
+        }
+    }
+
+    fn connect(&mut self, depot: usize) {
+        self.brokers[depot].disconnect();
+        self.connected_at[depot] = self.now();
+        self.doors.entry(Node::Depot(depot)).or_default().connect(&self.world.sites[depot], self.world.now);
     }
 
     /// A gateway makes a request again, or a frame is heard again under another `time`.
@@ -264,8 +294,8 @@ impl Scene {
         }
         let (at, key, door) = (self.world.now, format!("key {message}"), self.doors.entry(node).or_default());
         let (is_known, body) = (door.has(&way.sensor()), way.text(value, time, message));
-        let receipt =
-            door.post(self.world.site_mut(node), at, way.form(), (body, (way != Way::Frames).then_some(&key)));
+        let key = (self.has_keys && way != Way::Frames).then_some(key.as_str());
+        let receipt = door.post(self.world.site_mut(node), at, way.form(), (body, key));
         self.world.note(format_args!("{node} is sent message {message}: {receipt:?}"));
         self.note_arrival(message, node, is_known);
         let Some(receipt) = receipt.filter(|_| self.is_open(node) && !self.is_lost()) else { return Ok(false) };
@@ -282,8 +312,7 @@ impl Scene {
             if !is_open || is_off || self.rng.u32(0..10) > 0 {
                 return Ok(());
             }
-            self.connected_at[depot] = self.now();
-            self.doors.entry(node).or_default().connect(self.world.site(node), at);
+            self.connect(depot);
         }
         let is_stalled = self.stalled == Some(depot);
         for (message, publication) in if is_stalled { Vec::new() } else { self.brokers[depot].send() } {
@@ -403,6 +432,12 @@ impl Scene {
 
     /// Ends every fault, waits until all has been delivered and judged, and asks the oracle.
     pub fn finish(&mut self) -> Result<()> {
+        self.come_to_rest()?;
+        self.excuse_those_at_changes();
+        oracle::check(&mut self.world, &self.messages, self.has_branches, self.shares_untimed)
+    }
+
+    pub fn come_to_rest(&mut self) -> Result<()> {
         (self.losses, self.off_broker, self.stalled) = (0, None, None);
         for depot in 0..DEPOTS {
             let disk = self.world.sites[depot].disk();
@@ -430,8 +465,7 @@ impl Scene {
             {
                 quiet_since = self.now();
             } else if self.now() > quiet_since + 15_000 {
-                self.excuse_those_at_changes();
-                return oracle::check(&mut self.world, &self.messages, self.has_branches, self.shares_untimed);
+                return Ok(());
             }
         }
         let sources = self.world.control.answers(self.world.now, None)?.sources;

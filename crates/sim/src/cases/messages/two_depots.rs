@@ -1,11 +1,11 @@
 //! One message that comes to both depots of a move.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use rayon::prelude::*;
-use tiertrack_query::Millis;
+use tiertrack_query::{Batch, Log, Millis, Time};
 
 use super::super::pending::accept;
 use super::broker::Queued;
@@ -17,7 +17,7 @@ use crate::action::Action;
 use crate::roster::Node;
 
 /// How many readings count, and how many twins wait, at all depots together.
-fn tally(scene: &Scene) -> (usize, usize) {
+pub(super) fn tally(scene: &Scene) -> (usize, usize) {
     let counted = |depot: usize| counted_in(&scene.world, depot, scene.world.sites[depot].log()).unwrap().len();
     ((0..DEPOTS).map(counted).sum(), (0..DEPOTS).map(|depot| twins_at(&scene.world, depot).unwrap().len()).sum())
 }
@@ -185,7 +185,7 @@ fn sharing(are_brokers_far: bool) -> Scene {
 }
 
 /// A door opens and shuts so many times, with this long after each.
-fn swing(scene: &mut Scene, times: usize, rest: Millis) {
+pub(super) fn swing(scene: &mut Scene, times: usize, rest: Millis) {
     for value in [1, 2].into_iter().cycle().take(2 * times) {
         scene.send(Way::Untimed, value, 0);
         scene.run_for(rest).unwrap();
@@ -419,6 +419,15 @@ fn a_twin_that_is_accepted_after_another_move_counts() {
 }
 
 #[test]
+fn twins_whose_sensor_has_left_are_said_to_be_accepted_though_they_have_yet_to_be_passed_on() {
+    let mut scene = door_moves(false, Some(1), None);
+    scene.apply(all_at(Some((0, 0)))).and_then(|()| scene.run_for(30_000)).unwrap();
+    assert_eq!(accept(&mut scene.world).settled, 4);
+    scene.finish().unwrap();
+    assert_eq!(tally(&scene), (8, 0));
+}
+
+#[test]
 fn equal_messages_at_a_broker_of_its_own_count_once_an_operator_accepts_them() {
     let mut scene = door_moves(false, Some(1), None);
     assert_eq!(tally(&scene), (4, 4));
@@ -440,4 +449,61 @@ fn a_steady_stream_of_equal_messages_that_both_depots_take_counts_once() {
     }
     scene.finish().unwrap();
     assert_eq!(tally(&scene), (200, 0));
+}
+
+/// The old depot has just taken a queue of 80, all of which the new one had been sent before its own queue began.
+#[test]
+#[should_panic(expected = "new messages wait as twins")]
+fn known_issue_new_messages_wait_as_twins_after_a_long_queue_at_the_old_depot() {
+    let mut scene = sharing(false);
+    scene.off_broker = Some(0);
+    swing(&mut scene, 40, 700);
+    scene.off_broker = Some(1);
+    scene.run_for(5000).and_then(|()| scene.apply(all_at(Some((1, 0))))).and_then(|()| scene.run_for(4000)).unwrap();
+    swing(&mut scene, 2, 700);
+    scene.come_to_rest().unwrap();
+    assert_eq!(tally(&scene), (84, 0), "new messages wait as twins");
+}
+
+/// The door shuts before its move, and a shared broker holds that back from the new depot. Or each depot has its own broker, and the door
+/// shuts again after the move. Every node has the same log in both.
+#[test]
+fn a_message_that_a_shared_broker_holds_back_through_answered_pings_cannot_be_told_from_a_new_one() {
+    let [held_back, new] = [true, false].map(|is_shared| {
+        let mut scene = sharing(false);
+        scene.shares_untimed = is_shared;
+        scene.send(Way::Untimed, 1, 0);
+        let queue = scene.brokers[1].take_queue();
+        scene.run_for(5000).and_then(|()| scene.apply(all_at(Some((1, 0))))).unwrap();
+        scene.run_for(5000).unwrap();
+        queue.into_iter().for_each(|it| scene.brokers[1].publish(it.message, it.topic, it.payload));
+        if !is_shared {
+            scene.send(Way::Untimed, 1, 0);
+        }
+        scene.come_to_rest().unwrap();
+        assert_eq!(tally(&scene), (2, 0));
+        let mut batches = Vec::new();
+        for site in &scene.world.sites {
+            let mut keep = |_, batch: &Batch| {
+                batches.push(batch.clone());
+                ControlFlow::Continue(())
+            };
+            site.log().batches(-1, Time::MAX, &mut keep).unwrap();
+        }
+        batches
+    });
+    assert_eq!(held_back, new);
+}
+
+/// The old depot is away from its broker for both moves, and is back within the time that it gives that after the second.
+#[test]
+fn a_queue_is_waited_for_afresh_at_each_move() {
+    let mut scene = Scene::new(0, all_at(Some((0, 0)))).unwrap();
+    scene.off_broker = Some(0);
+    for (way, rest) in [(Way::Timed, 15_000), (Way::Untimed, 10_000)] {
+        swing(&mut scene, 1, 500);
+        scene.change(|it| it.devices[way as usize] = Some((1, 0))).and_then(|()| scene.run_for(rest)).unwrap();
+    }
+    scene.finish().unwrap();
+    assert_eq!(tally(&scene), (4, 0));
 }
