@@ -126,6 +126,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A maintenance waits for no upload](a-maintenance-waits-for-no-upload.md)
 - [Judging pages in the simulator](judging-pages.md)
 - [A root whose disk went back in time](old-disks.md)
+- [Pledges: a root reboots while another is down](pledges.md)
 - [A root whose bytes are wrong](damaged-roots.md), on disk or in memory
 - [Elections on a slow disk](slow-disks-and-elections.md)
 - [A root with a full disk](full-disk.md)

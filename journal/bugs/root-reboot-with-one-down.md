@@ -1,6 +1,8 @@
 # With one root down, a second that reboots stops the group
 
-**This is not fixed, because no fix among the roots alone is safe.** One root of three is down. A second reboots with its disk intact, and both survivors give 503
+**Status.** [Pledges](../pledges.md) have since fixed it wherever there is a vault.
+
+**No fix among the roots alone is safe.** One root of three is down. A second reboots with its disk intact, and both survivors give 503
 until the third is back, or the operator gives `--trust-disk`. That breaks promise 6.
 
 **Why.** A reboot is also what follows when a machine is put back from an image, with its `witness` file. Take two histories, which both start with r1 shutting down cleanly:
@@ -22,4 +24,4 @@ carry on, an acknowledged change is lost and coverage moves backward, though onl
 
 It takes a memory that an image cannot put back, such as a hardware counter, or the operator's word. Hubs could hold that token too, so that a restart needs r2 or any hub, and a reboot r2 and every hub. That is left to try: admission would then depend on hubs, and a power cut would still stop the group. Five roots do not have the problem with one down: the other three elect a leader, which vouches for the fourth.
 
-**Test.** `known_issue_a_member_that_reboots_while_another_is_down_stops_the_group` is expected to fail. `an_old_disk_without_its_rollback_marker_does_not_vote` is the second history, and any fix must keep it passing.
+**Test.** `known_issue_a_member_that_reboots_while_another_is_down_stops_the_group` showed it. `an_old_disk_without_its_rollback_marker_does_not_vote` is the second history, and any fix must keep it passing.

@@ -23,7 +23,7 @@ A script of 30 s showed it in two runs of two, and in one of 0.4.0. It passed wi
 
 ## The scripts of known bugs
 
-Of 164, 163 pass, in one run. `root_reboot_with_one_down` shows [its known issue](../../docs/known-issues/stuck-or-late/a-member-that-reboots-while-another-is-down-stops-the-group.md), as it always has.
+Of 164, 163 pass, in one run. `root_reboot_with_one_down` shows [its known issue](../bugs/root-reboot-with-one-down.md), as it always has.
 Their shared harness restores with `--let-coverage-go-back`, so it does not try the wait for depots.
 
 ## What the fixes cost

@@ -10,6 +10,7 @@
 //!   all restarted together, the highest of *every* other member's. Whatever was decided is on a
 //!   majority, so if only a minority has forgotten, it is at or below the floor. The member then
 //!   helps no leader or candidate below the floor, and does not stand until its own log has reached it.
+//!   Of three members, one that holds a [pledge](crate::pledge) has been in every majority, and its floor will do.
 //!
 //! A member that was restored from a backup is a group by itself, and needs nobody's vote. So until a majority of the
 //! names has joined it, it keeps making sure that the others do not still have the old group. Nor does a
@@ -39,11 +40,13 @@ use crate::replica::Replica;
 use crate::rollback_marker::{self, Disk, RollbackMarker};
 use crate::shared::{Running, Shared};
 use crate::snapshot::sync_parent;
-use crate::types::{Id, Member};
+use crate::types::{Id, Member, Membership};
 use crate::wire::{DiskReport, Floor, Reply, Request};
-use crate::{Error, Machine, Unavailable, barrier, conversion};
+use crate::{Error, Machine, Unavailable, barrier, conversion, pairing};
 
 const RETRY: Duration = Duration::from_millis(100);
+/// A leader that has lost its majority takes `PATIENCE` to find that out.
+const FOR_A_REPORT: Duration = PATIENCE.saturating_add(Duration::from_millis(500));
 /// How often a member that cannot serve asks whether it has been replaced.
 const REPLACEMENT_CHECK: Duration = Duration::from_secs(1);
 
@@ -64,7 +67,11 @@ pub(crate) async fn admit<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store,
             Disk::Wiped | Disk::Old => Unavailable::DataLost,
             Disk::Unproven => Unavailable::Unproven,
         };
-        if let Some(floor) = find_floor(shared, &store).await {
+        if let Some((floor, heard)) = find_floor(shared, &store).await {
+            // Its disk may have forgotten them.
+            for pledge in heard.into_values().filter_map(|peer| peer.holds).filter(|it| it.by == shared.config.name) {
+                pairing::end(shared, &pledge, &Membership::default()).await;
+            }
             let last = floor.last.max(store.log.floor());
             return Ok((store, replica, Floor { last, ..floor }));
         }
@@ -139,10 +146,10 @@ async fn open<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>)
     opened.await.unwrap_or_else(|panic| Err(Error::Damaged { path, why: panic.to_string() }))
 }
 
-/// `None` if the data must be given up.
-async fn find_floor<M: Machine>(shared: &Shared<M>, store: &Store) -> Option<Floor> {
+/// With the reports that it rests on. `None` if the data must be given up.
+async fn find_floor<M: Machine>(shared: &Shared<M>, store: &Store) -> Option<(Floor, BTreeMap<String, DiskReport>)> {
     if !matches!(store.disk, Disk::Old | Disk::Unproven) {
-        return Some(Floor::default());
+        return Some(Default::default());
     }
     loop {
         // An old disk is of no use to any group, so it has nothing to lose to a leader with few votes.
@@ -154,7 +161,8 @@ async fn find_floor<M: Machine>(shared: &Shared<M>, store: &Store) -> Option<Flo
         };
         let heard = ask_about_disks(shared, is_decisive).await;
         if let Some(DiskReport { leads: Some(ids), floor, .. }) = heard.values().find(|peer| is_decisive(peer)) {
-            return (store.disk == Disk::Unproven && ids.contains(&store.log.id())).then_some(*floor);
+            let floor = (store.disk == Disk::Unproven && ids.contains(&store.log.id())).then_some(*floor);
+            return floor.map(|floor| (floor, heard));
         }
         let peers = shared.config.peers.len();
         let is_foreign =
@@ -173,7 +181,15 @@ async fn find_floor<M: Machine>(shared: &Shared<M>, store: &Store) -> Option<Flo
             let floors =
                 || heard.values().filter(|peer| peer.disk != Disk::Old && !is_foreign(peer)).map(|peer| peer.floor);
             let vote = floors().filter_map(|floor| floor.vote).max_by_key(|vote| vote.leader_id);
-            return Some(Floor { vote, last: floors().filter_map(|floor| floor.last).max() });
+            let last = floors().filter_map(|floor| floor.last).max();
+            return Some((Floor { vote, last }, heard));
+        } else if store.disk == Disk::Unproven
+            && let Some(DiskReport { holds: Some(pledge), floor, .. }) =
+                heard.values().find(|peer| peer.vouches_for.contains(&store.log.id()))
+            && pairing::stands(shared, pledge).await
+        {
+            tracing::info!("{} vouches for this member's disk, by a pledge of {}", pledge.to, pledge.by);
+            return Some((*floor, heard));
         }
         tokio::time::sleep(RETRY).await;
     }
@@ -232,7 +248,7 @@ async fn ask_about_disks<M: Machine>(
     is_enough: impl Fn(&DiskReport) -> bool,
 ) -> BTreeMap<String, DiskReport> {
     let ask =
-        |peer: Member| async move { (shared.peers.call(&peer, &Request::DescribeDisk, PATIENCE).await, peer.name) };
+        |peer: Member| async move { (shared.peers.call(&peer, &Request::DescribeDisk, FOR_A_REPORT).await, peer.name) };
     let mut replies: FuturesUnordered<_> = shared.peers.named().map(ask).collect();
     let mut heard = BTreeMap::new();
     while let Some((reply, name)) = replies.next().await {
@@ -251,22 +267,45 @@ pub(crate) async fn describe_disk<M: Machine>(shared: &Shared<M>) -> Result<Disk
     if let Some(Fault::Rivalled) = shared.health.fault() {
         // The others may be waiting to hear from every member, and to them its disk is as good as empty.
         let (floor, kin) = (Floor::default(), BTreeSet::new());
-        return Ok(DiskReport { id: 0, disk: Disk::Wiped, floor, kin, leads: None, voters: 0, begun: None });
+        return Ok(DiskReport {
+            id: 0,
+            disk: Disk::Wiped,
+            floor,
+            kin,
+            leads: None,
+            voters: 0,
+            begun: None,
+            holds: None,
+            vouches_for: Vec::new(),
+        });
     }
-    let Store { log, disk, mut kin, .. } = shared.store.lock().clone().ok_or(Unavailable::Joining)?;
+    let store = shared.store.lock().clone().ok_or(Unavailable::Joining)?;
+    let Store { log, disk, mut kin, .. } = store.clone();
     let mut leads = None;
     if let Ok(running) = shared.running()
         && barrier::read_index(shared, log.id()).await.is_ok()
     {
         leads = Some(running.membership().nodes().map(|(id, _)| *id).collect());
     }
-    let floor = Floor { vote: log.vote(), last: log.last().max(log.floor()) };
+    let floor = shared.floor(&log);
+    let (holds, is_covered) = shared.pledges.lock().report(floor).unzip();
+    let vouches_for = if is_covered == Some(true) { pairing::trio(shared, &store) } else { Vec::new() };
     // A disk that started empty stops being so once it is written to.
     let disk = if matches!(disk, Disk::New | Disk::Wiped) && floor.vote.is_some() { Disk::Intact } else { disk };
     let membership = shared.running.get().map(Running::membership).unwrap_or_default();
     kin.extend(membership.nodes().map(|(id, _)| *id));
     let names: BTreeSet<_> = membership.voter_ids().filter_map(|id| Some(&membership.get_node(&id)?.name)).collect();
-    Ok(DiskReport { id: log.id(), disk, floor, kin, leads, voters: names.len(), begun: log.begun() })
+    Ok(DiskReport {
+        id: log.id(),
+        disk,
+        floor,
+        kin,
+        leads,
+        voters: names.len(),
+        begun: log.begun(),
+        holds,
+        vouches_for,
+    })
 }
 
 /// Founds the group, if it falls to this member and every member is new.

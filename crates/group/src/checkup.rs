@@ -2,13 +2,13 @@
 //! whatever keeps them from working, so that a member in trouble is reported by those that can still be heard.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::Machine;
-use crate::digests::{self, Recent, Verdict};
+use crate::digests::{self, Verdict};
 use crate::peers::PATIENCE;
 use crate::shared::{Running, Shared};
 use crate::types::{Batch, Member};
@@ -16,11 +16,12 @@ use crate::wire::{Checkup, Reply, Request};
 
 const ROUND: Duration = Duration::from_millis(250);
 
-pub(crate) fn own<M: Machine>(shared: &Shared<M>) -> Checkup {
+pub(crate) fn own<M: Machine>(shared: &Shared<M>, asker: &str) -> Checkup {
     let running = shared.running().ok();
     let digests = running.map(|running| running.digests.lock().recent.clone()).unwrap_or_default();
     let (id, wants_comparison) = (running.map(|running| *running.raft.node_id()), shared.health.wanted_comparison());
-    Checkup { id, digests, wants_comparison, trouble: shared.trouble() }
+    let offer = shared.pledges.lock().offer_for(asker);
+    Checkup { id, digests, wants_comparison, trouble: shared.trouble(), offer }
 }
 
 pub(crate) async fn run<M: Machine>(shared: &Shared<M>) {
@@ -28,7 +29,7 @@ pub(crate) async fn run<M: Machine>(shared: &Shared<M>) {
     loop {
         sleep(ROUND).await;
         let mut checkups = ask_all(shared).await;
-        checkups.insert(shared.config.name.clone(), own(shared));
+        checkups.insert(shared.config.name.clone(), own(shared, &shared.config.name));
         note_troubles(shared, &checkups);
         shared.wanted_comparison.send_replace(checkups.values().filter_map(|it| it.wants_comparison).max());
 
@@ -53,12 +54,16 @@ async fn ask_all<M: Machine>(shared: &Shared<M>) -> BTreeMap<String, Checkup> {
     }
     members.remove(&shared.config.name);
     let ask = async |(name, member): (String, Member)| {
-        let unheard = |why| Checkup { id: None, digests: Recent::new(), wants_comparison: None, trouble: Some(why) };
-        let checkup = match shared.peers.call(&member, &Request::Checkup, PATIENCE).await {
+        let unheard = |why| Checkup { trouble: Some(why), ..Checkup::default() };
+        shared.pledges.lock().ask(&name);
+        let mut checkup = match shared.peers.call(&member, &Request::Checkup, PATIENCE).await {
             Ok(Reply::Checkup(checkup)) => checkup,
             Ok(_) => unheard("its reply does not fit the request".into()),
             Err(error) => unheard(format!("{} cannot reach it: {error}", shared.config.name)),
         };
+        let mut pledges = shared.pledges.lock();
+        pledges.hear(&name, checkup.offer.take());
+        pledges.note_presence(&name, checkup.id.is_some(), Instant::now());
         (name, checkup)
     };
     join_all(members.into_iter().map(ask)).await.into_iter().collect()

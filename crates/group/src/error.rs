@@ -80,4 +80,6 @@ pub enum Unavailable {
          working, start it on an empty data folder"
     )]
     DiskFails(String),
+    #[error("this member last worked with {0} alone, and must tell it or the vault before it goes on with another")]
+    Pledged(String),
 }

@@ -21,13 +21,14 @@ use crate::data_dir::FOLDER;
 use crate::health::{Fault, Health};
 use crate::log::Log;
 use crate::peers::{Peers, patience_for};
+use crate::pledge::Pledges;
 use crate::rollback_marker::Disk;
 use crate::room::Room;
 use crate::shared::{Barrier, Leader, Question, Raft, Running, Shared, Start, THINKING, is_settled_voter};
 use crate::types::{Batch, Id, LogId, Member, Types};
 use crate::wire::{MAX_BATCH, Reply, Request};
 use crate::{
-    Config, Error, Machine, Stream, Unavailable, admission, barrier, checkup, recovery, roster, serve, stopped,
+    Config, Error, Machine, Stream, Unavailable, admission, barrier, checkup, pairing, recovery, roster, serve, stopped,
 };
 
 const HEARTBEAT_MS: u64 = 75;
@@ -49,6 +50,8 @@ pub struct Status {
     pub snapshot: Option<u64>,
     pub log_entries: u64,
     pub members: Vec<MemberStatus>,
+    /// The member whose pledge this one holds, so that it could vouch for either other after a reboot.
+    pub vouches_by: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -81,8 +84,10 @@ impl<M: Machine> Group<M> {
         // A new leader must not take a member for well just because it has yet to ask.
         let troubles =
             config.peers.keys().map(|peer| (peer.clone(), Some("it has not been heard from".into()))).collect();
+        let pledges = Arc::<Mutex<Pledges>>::default();
         let shared = Arc::new(Shared {
-            peers: Peers::new(config.clone(), room.clone(), health.clone()),
+            peers: Peers::new(config.clone(), room.clone(), health.clone(), pledges.clone()),
+            pledges,
             room,
             health,
             config,
@@ -297,6 +302,7 @@ impl<M: Machine> Group<M> {
             snapshot: metrics.snapshot.map(|at| at.index),
             log_entries: metrics.last_log_index.unwrap_or(0).saturating_sub(metrics.purged.map_or(0, |at| at.index)),
             members,
+            vouches_by: self.0.pledges.lock().held_from().map(str::to_owned),
         }
     }
 }
@@ -314,6 +320,7 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
     let (store, mut replica, floor) = admission::admit(shared).await?;
     stopped::discard(&shared.config.data.join(FOLDER));
     shared.health.set_has_peers(!shared.config.peers.is_empty());
+    shared.pledges.lock().resume(store.log.pledge_at_open().filter(|_| !shared.config.trust_disk));
     replica.watcher = shared.watcher.clone();
     let reached_floor = || store.log.last() >= floor.last;
     store.proven.store(reached_floor(), Ordering::Release);
@@ -380,6 +387,7 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
     tokio::select! {
         result = follow => result,
         result = limit_replay => result,
+        result = pairing::run(shared, running, &store) => result,
         () = permit_elections => Ok(()),
         () = checkup::call_for_digests(shared, running) => Ok(()),
         () = admission::await_replacement(shared, running) => {

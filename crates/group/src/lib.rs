@@ -7,14 +7,15 @@
 //! Raft assumes that a disk never forgets. Disks do, so a member here is a *name*, which the transport
 //! authenticates, held by an *id*, which is drawn at random with each data directory. Messages are
 //! addressed to ids. An emptied disk is therefore a stranger, with no vote, until the leader has caught
-//! it up and swapped it for the id that it replaces. `admission` deals with disks that went back in time.
+//! it up and swapped it for the id that it replaces. `admission` deals with disks that went back in time, and
+//! `pledge` lets it do so while one of three members is down.
 //!
 //! Raft also assumes that a disk never lies and that every member computes the same state. So all that is stored has a
 //! checksum, and members compare their states as they run (`digests`, `checkup`). One that finds itself at fault stops
 //! voting and answering (`health`), and rebuilds from the others (`recovery`).
 //!
 //! The modules form layers, and imports point only downwards: storage and the network at the bottom, then `shared`, then
-//! the member's tasks (`barrier`, `admission`, `checkup`, `recovery`, `roster`, `serve`), and `group` at the top.
+//! the member's tasks (`barrier`, `admission`, `pairing`, `checkup`, `recovery`, `roster`, `serve`), and `group` at the top.
 
 mod admission;
 mod alone;
@@ -28,7 +29,9 @@ mod group;
 mod health;
 mod log;
 mod pace;
+mod pairing;
 mod peers;
+mod pledge;
 mod recovery;
 mod replay;
 mod replica;
@@ -75,6 +78,11 @@ pub trait Machine: Default + Send + Sync + 'static {
         Duration::ZERO
     }
 
+    /// Whether the [`Witness`] is working, and is this group's. Members come to depend on it only while that holds.
+    fn trusts_witness(&self) -> bool {
+        true
+    }
+
     /// Makes a [`Machine::snapshot`] of what an earlier release held. It need not be the same at every member.
     fn convert(older: Older) -> io::Result<Vec<u8>> {
         Err(io::Error::other(format!("its log has format version {}, which this program cannot read", older.version)))
@@ -101,6 +109,17 @@ pub trait Transport: Send + Sync + 'static {
     fn connect<'a>(&'a self, name: &'a str, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>>;
 }
 
+/// A set of notes that every member can reach, and that does not go back when a member's disk does. With one, three members
+/// survive a reboot while one of them is down.
+pub trait Witness: Send + Sync + 'static {
+    /// Succeeds only once the note is durable, and in every later list.
+    fn add(&self, note: String) -> BoxFuture<'_, io::Result<()>>;
+
+    fn remove(&self, note: String) -> BoxFuture<'_, io::Result<()>>;
+
+    fn list(&self) -> BoxFuture<'_, io::Result<Vec<String>>>;
+}
+
 pub struct Config {
     pub name: String,
     /// The other members' addresses, by name.
@@ -118,6 +137,7 @@ pub struct Config {
     /// The least time between comparisons of the members' states. A large state is compared less often.
     pub compare_every: Duration,
     pub transport: Arc<dyn Transport>,
+    pub witness: Option<Arc<dyn Witness>>,
     /// Asked on the leader for each [`Barrier`], which carries the result back.
     pub stamp: Arc<dyn Fn() -> Vec<u8> + Send + Sync>,
 }

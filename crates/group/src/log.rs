@@ -29,6 +29,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::Error;
 use crate::health::{Fault, Health};
 use crate::pace::Pace;
+use crate::pledge::Pledge;
 use crate::rewrite::rewrite;
 use crate::rollback_marker::RollbackMarker;
 use crate::room::Room;
@@ -62,6 +63,9 @@ pub(crate) struct Header {
     /// When this disk was begun, by its machine's clock.
     #[serde(deserialize_with = "unless_ended")]
     pub begun: Option<SystemTime>,
+    /// One that may still be held. It is here so that the rollback marker counts it among the writes.
+    #[serde(deserialize_with = "unless_ended")]
+    pub pledge: Option<Pledge>,
 }
 
 fn unless_ended<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Option<T>, D::Error> {
@@ -78,6 +82,7 @@ enum Change {
     Vote(Vote, oneshot::Sender<()>),
     TruncateFrom(u64, oneshot::Sender<()>),
     Purge(LogId),
+    Pledge(Option<Pledge>, oneshot::Sender<()>),
     Close(oneshot::Sender<()>),
 }
 
@@ -121,6 +126,14 @@ impl Log {
 
     pub fn writes_at_open(&self) -> u64 {
         self.memory.read().header.writes
+    }
+
+    pub fn pledge_at_open(&self) -> Option<Pledge> {
+        self.memory.read().header.pledge.clone()
+    }
+
+    pub async fn save_pledge(&self, pledge: Option<Pledge>) -> io::Result<()> {
+        self.commit(|done| Change::Pledge(pledge, done)).await
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -252,6 +265,7 @@ pub(crate) fn load(path: &Path, oldest: u64) -> Result<(Database, Memory), Error
                     purged: None,
                     floor: None,
                     begun: Some(SystemTime::now()),
+                    pledge: None,
                 }),
             )
         };
@@ -316,7 +330,11 @@ impl Writer {
             for change in changes.drain(..) {
                 match change {
                     Change::Append(_, flushed) => flushed.io_completed(written.clone().map_err(io::Error::other)),
-                    Change::Vote(_, done) | Change::TruncateFrom(_, done) if written.is_ok() => drop(done.send(())),
+                    Change::Vote(_, done) | Change::TruncateFrom(_, done) | Change::Pledge(_, done)
+                        if written.is_ok() =>
+                    {
+                        done.send(()).ok();
+                    }
                     Change::Close(done) => {
                         drop(self);
                         return done.send(()).unwrap_or_default();
@@ -358,6 +376,7 @@ impl Writer {
                     self.header.purged = Some(*last);
                     table.retain_in(..=last.index, |_, _| false)?;
                 }
+                Change::Pledge(pledge, _) => self.header.pledge.clone_from(pledge),
                 Change::Close(_) => break,
             }
         }

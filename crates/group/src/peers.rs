@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::error::is_of_the_disk;
 use crate::health::Health;
+use crate::pledge::Pledges;
 use crate::room::Room;
 use crate::types::{Id, Member, Snapshot, Types, Vote};
 use crate::wire::{self, Call, Reply, Request};
@@ -43,11 +44,12 @@ pub(crate) struct Peers {
     idle: Arc<Mutex<Pool>>,
     room: Room,
     health: Health,
+    pledges: Arc<Mutex<Pledges>>,
 }
 
 impl Peers {
-    pub fn new(config: Arc<Config>, room: Room, health: Health) -> Self {
-        Self { config, idle: Arc::default(), room, health }
+    pub fn new(config: Arc<Config>, room: Room, health: Health, pledges: Arc<Mutex<Pledges>>) -> Self {
+        Self { config, idle: Arc::default(), room, health, pledges }
     }
 
     /// The other members, as configured.
@@ -153,7 +155,14 @@ pub(crate) struct Peer {
 
 impl Peer {
     async fn call(&self, call: Call, file: Option<File>, patience: Duration) -> io::Result<Reply> {
-        self.peers.call_with(&self.member, &Request::Raft { to: self.id, call }, file, patience).await
+        let (pledges, name) = (&self.peers.pledges, &self.member.name);
+        let pledged = || io::Error::other("this member is pledged to another");
+        if !pledges.lock().allows(name) {
+            return Err(pledged());
+        }
+        let reply = self.peers.call_with(&self.member, &Request::Raft { to: self.id, call }, file, patience).await?;
+        // A pledge may have been given meanwhile.
+        if matches!(reply, Reply::Refused(_)) || pledges.lock().deal_with(name) { Ok(reply) } else { Err(pledged()) }
     }
 
     async fn ask_about_disks(&self, call: Call) -> Result<VoteResponse<Types>, RPCError<Types>> {

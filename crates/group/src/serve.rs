@@ -15,7 +15,11 @@ use crate::{Machine, Stream, Unavailable, admission, barrier, checkup, roster, s
 pub(crate) async fn serve<M: Machine>(shared: &Shared<M>, peer: &str, mut stream: impl Stream) -> io::Result<()> {
     loop {
         let reply = match wire::receive_request(&mut stream).await? {
-            Request::Raft { to, call } => raft_call(shared, to, call, &mut stream).await?,
+            Request::Raft { to, call } => raft_call(shared, peer, to, call, &mut stream).await?,
+            Request::Release(id) => {
+                shared.pledges.lock().release(peer, id);
+                Ok(Reply::Released)
+            }
             Request::DescribeDisk => admission::describe_disk(shared).await.map(Reply::DiskReport),
             Request::Join { id, address } => {
                 roster::admit(shared, id, Member { name: peer.into(), address }).await.map(|()| Reply::Joined)
@@ -23,7 +27,7 @@ pub(crate) async fn serve<M: Machine>(shared: &Shared<M>, peer: &str, mut stream
             Request::ReadIndex { from } => {
                 barrier::read_index(shared, from).await.map(|(index, stamp)| Reply::ReadIndex { index, stamp })
             }
-            Request::Checkup => Ok(Reply::Checkup(checkup::own(shared))),
+            Request::Checkup => Ok(Reply::Checkup(checkup::own(shared, peer))),
             Request::Consult(body) => shared.consult(body).await.map(Reply::Answer),
             Request::Ask(body) => shared.answer(body).await.map(Reply::Answer),
         };
@@ -33,14 +37,17 @@ pub(crate) async fn serve<M: Machine>(shared: &Shared<M>, peer: &str, mut stream
 
 async fn raft_call<M: Machine>(
     shared: &Shared<M>,
+    peer: &str,
     to: Id,
     call: Call,
     stream: &mut impl Stream,
 ) -> io::Result<Result<Reply, Unavailable>> {
+    let deal = || shared.pledges.lock().deal_with(peer).then_some(()).ok_or(Unavailable::Busy);
     let admitted = shared.running().and_then(|running| {
         if *running.raft.node_id() != to {
             return Err(Unavailable::NotMember);
         }
+        deal()?;
         running.floor.admits(&call).then_some(&running.raft).ok_or(Unavailable::Unproven)
     });
     let raft = match admitted {
@@ -49,7 +56,7 @@ async fn raft_call<M: Machine>(
         Err(why) if matches!(call, Call::Snapshot { .. }) => return Err(io::Error::other(why)),
         Err(why) => return Ok(Err(why)),
     };
-    Ok(Ok(match call {
+    let reply = match call {
         Call::Append(request) => {
             Reply::Appended(raft.append_entries(request).await.map_err(io::Error::other)?.map_err(Into::into))
         }
@@ -70,7 +77,9 @@ async fn raft_call<M: Machine>(
             };
             Reply::Installed(raft.install_full_snapshot(vote, snapshot).await.map_err(io::Error::other)?)
         }
-    }))
+    };
+    // A pledge may have been given meanwhile.
+    Ok(deal().map(|()| reply))
 }
 
 async fn receive_file<M: Machine>(shared: &Shared<M>, length: u64, stream: &mut impl Stream) -> io::Result<File> {

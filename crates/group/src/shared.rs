@@ -15,7 +15,9 @@ use tokio::time::timeout;
 use crate::data_dir::{SetAside, Store};
 use crate::digests::Digests;
 use crate::health::Health;
+use crate::log::Log;
 use crate::peers::Peers;
+use crate::pledge::Pledges;
 use crate::replica::Replica;
 use crate::room::Room;
 use crate::types::{Id, LogId, Member, Membership, Types};
@@ -83,6 +85,7 @@ pub(crate) fn is_settled_voter(metrics: &RaftMetrics<Types>, id: Id) -> bool {
 pub(crate) struct Shared<M: Machine> {
     pub config: Arc<Config>,
     pub peers: Peers,
+    pub pledges: Arc<Mutex<Pledges>>,
     pub room: Room,
     pub health: Health,
     pub machine: Arc<RwLock<M>>,
@@ -114,7 +117,19 @@ impl<M: Machine> Shared<M> {
 
     /// Why this member cannot serve.
     pub fn refusal(&self) -> Unavailable {
-        self.health.may_answer().and(self.room.check()).err().unwrap_or_else(|| self.last_refusal.lock().clone())
+        let awaited = self.pledges.lock().awaited(&self.others()).map(str::to_owned);
+        let last = || awaited.map_or_else(|| self.last_refusal.lock().clone(), Unavailable::Pledged);
+        self.health.may_answer().and(self.room.check()).err().unwrap_or_else(last)
+    }
+
+    /// All that this member has helped to decide, once its disk is proven. That may have forgotten a vote.
+    pub fn floor(&self, log: &Log) -> Floor {
+        let votes = log.vote().into_iter().chain(self.running.get().and_then(|running| running.floor.vote));
+        Floor { vote: votes.max_by_key(|vote| vote.leader_id), last: log.last().max(log.floor()) }
+    }
+
+    pub fn others(&self) -> Vec<&str> {
+        self.config.peers.keys().map(String::as_str).collect()
     }
 
     /// What an operator should know about this member, if anything.

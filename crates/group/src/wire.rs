@@ -19,6 +19,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
 use crate::digests::Recent;
+use crate::pledge::{Offer, Pledge};
 use crate::rollback_marker::Disk;
 use crate::types::{Id, LogId, Meta, Types, Vote, decode};
 use crate::{Stream, Unavailable};
@@ -55,6 +56,8 @@ pub(crate) enum Request {
     Ask(Bytes),
     Checkup,
     Consult(Bytes),
+    /// Drop the pledge that has this id.
+    Release(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,6 +79,7 @@ pub(crate) enum Reply {
     Answer(Bytes),
     Refused(Unavailable),
     Checkup(Checkup),
+    Released,
 }
 
 /// What a member says of itself.
@@ -92,6 +96,9 @@ pub(crate) struct DiskReport {
     pub voters: usize,
     /// When its disk was begun.
     pub begun: Option<std::time::SystemTime>,
+    pub holds: Option<Pledge>,
+    /// The ids for which its floor is enough, if that pledge stands.
+    pub vouches_for: Vec<Id>,
 }
 
 /// The vote and the last entry below which a member that may have forgotten something helps nobody. See `admission`.
@@ -102,6 +109,10 @@ pub(crate) struct Floor {
 }
 
 impl Floor {
+    pub fn covers(&self, other: Floor) -> bool {
+        self.vote.map(|it| it.leader_id) >= other.vote.map(|it| it.leader_id) && self.last >= other.last
+    }
+
     pub fn admits(&self, call: &Call) -> bool {
         let high_enough = |vote: &Vote| self.vote.is_none_or(|floor| vote.leader_id >= floor.leader_id);
         match call {
@@ -115,7 +126,7 @@ impl Floor {
 }
 
 /// How a member is. See `checkup`.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Checkup {
     /// `None` until it takes part.
     pub id: Option<Id>,
@@ -123,6 +134,8 @@ pub(crate) struct Checkup {
     /// It has a state to save, and needs a comparison at or after this entry.
     pub wants_comparison: Option<LogId>,
     pub trouble: Option<String>,
+    /// Its pledge to the member that asked.
+    pub offer: Option<Offer>,
 }
 
 pub(crate) async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> io::Result<()> {

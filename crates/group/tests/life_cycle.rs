@@ -307,19 +307,6 @@ async fn an_entry_holds_the_largest_change_of_fleet() {
     assert_eq!(member.propose(&leader, &vec![u64::MAX / 2; (65 << 20) / 9]).await.err(), None);
 }
 
-/// No fix is safe: see `journal/bugs/root-reboot-with-one-down.md`.
-#[tokio::test]
-#[should_panic(expected = "two of three members give no answer")]
-async fn known_issue_a_member_that_reboots_while_another_is_down_stops_the_group() {
-    let mut cluster = Cluster::started(3).await;
-    cluster.stop("r3").await;
-    let list = cluster.grow_to(2).await;
-    cluster.stop("r1").await;
-    cluster.reboot("r1");
-    cluster.start("r1");
-    assert_eq!(cluster.read("r1").await, Ok(list), "two of three members give no answer");
-}
-
 #[tokio::test]
 async fn a_group_grows_only_by_members_that_its_leader_was_told_of() {
     let mut cluster = Cluster::started(1).await;

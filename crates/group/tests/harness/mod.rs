@@ -11,7 +11,7 @@ use std::{fs, io};
 
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use tiertrack_group::{Config, Error, Group, Machine, Older, Stream, Transport, Unavailable};
+use tiertrack_group::{Config, Error, Group, Machine, Older, Stream, Transport, Unavailable, Witness};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -171,7 +171,31 @@ fn filtered(stream: DuplexStream, is_lost: Filter) -> DuplexStream {
     far
 }
 
+/// `None` while it is away.
+pub struct Notes(pub Mutex<Option<BTreeSet<String>>>);
+
+impl Notes {
+    fn with<T: Send + 'static>(&self, act: impl FnOnce(&mut BTreeSet<String>) -> T) -> BoxFuture<'_, io::Result<T>> {
+        Box::pin(std::future::ready(self.0.lock().as_mut().map(act).ok_or(io::ErrorKind::TimedOut.into())))
+    }
+}
+
+impl Witness for Notes {
+    fn add(&self, note: String) -> BoxFuture<'_, io::Result<()>> {
+        self.with(|notes| _ = notes.insert(note))
+    }
+
+    fn remove(&self, note: String) -> BoxFuture<'_, io::Result<()>> {
+        self.with(|notes| _ = notes.remove(&note))
+    }
+
+    fn list(&self) -> BoxFuture<'_, io::Result<Vec<String>>> {
+        self.with(|notes| notes.iter().cloned().collect())
+    }
+}
+
 pub struct Cluster {
+    pub witness: Arc<Notes>,
     pub names: Vec<String>,
     pub trust_disks: bool,
     pub compare_every: Duration,
@@ -185,6 +209,7 @@ impl Cluster {
         let names = (1..=size).map(|n| format!("r{n}")).collect();
         Self {
             names,
+            witness: Arc::new(Notes(Mutex::new(Some(BTreeSet::new())))),
             trust_disks: false,
             compare_every: Duration::from_secs(2),
             dir: tempfile::tempdir().unwrap(),
@@ -215,6 +240,7 @@ impl Cluster {
             (peers.collect::<BTreeMap<_, _>>(), self.data(name), self.rollback_marker(name));
         let (trust_disk, compare_every) = (self.trust_disks, self.compare_every);
         let (network, own) = (self.network.clone(), name.to_owned());
+        let witness = self.witness.clone();
         let launch = move || {
             let stamp = own.as_bytes().to_vec();
             let (group, mut questions, run) = Group::new(Config {
@@ -227,6 +253,7 @@ impl Cluster {
                 snapshot_every: SNAPSHOT_EVERY,
                 compare_every,
                 transport: Arc::new(Port { network: network.clone(), name: own.clone() }),
+                witness: Some(witness.clone()),
                 stamp: Arc::new(move || stamp.clone()),
             });
             let signature = own.clone();
@@ -366,6 +393,15 @@ impl Cluster {
         self.stop(name).await;
         copy(&self.data(name).join("group"), &self.data(name).with_extension("copy"));
         self.start(name);
+    }
+
+    /// Copies the disk of a member that is running, at a moment when it is not being written.
+    pub fn take_image(&self, name: &str) {
+        let (own, image) = (self.data(name).join("group"), self.data(name).with_extension("copy"));
+        let log = |folder: &Path| fs::read(folder.join("log.redb")).ok();
+        while log(&own) != log(&image) {
+            copy(&own, &image);
+        }
     }
 
     pub fn put_copy_back(&self, name: &str) {

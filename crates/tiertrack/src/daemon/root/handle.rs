@@ -56,6 +56,10 @@ impl Machine for Replicated {
         std::mem::take(&mut self.1.applied)
     }
 
+    fn trusts_witness(&self) -> bool {
+        self.0.vault() == tiertrack_root::vault::Standing::Whole
+    }
+
     fn convert(older: Older) -> io::Result<Vec<u8>> {
         super::converted(older, None)
     }
@@ -283,6 +287,7 @@ fn unavailable(why: Unavailable) -> ApiError {
         Unavailable::TooLarge => return ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, why),
         Unavailable::DataLost => "; if there is none, use `tiertrack restore`, or accept the loss with --trust-disk",
         Unavailable::Unproven => "; if a root is gone for good and this disk is not an old copy, use --trust-disk",
+        Unavailable::Pledged(_) => "; if both are gone for good, use --trust-disk",
         Unavailable::Faulty(_) => "; if no other root is working, use `tiertrack restore`",
         _ => "",
     };

@@ -30,6 +30,11 @@ pub(super) fn register(registry: &mut Registry, root: Root, shared_status: Arc<S
             ("root_has_leader", "Whether this root knows of a leader", status.leader.is_some().into()),
             ("root_term", "The Raft term, which rises with each election", status.term),
             ("root_voters", "Members that vote", voters as u64),
+            (
+                "root_holds_pledge",
+                "Whether it can vouch for a rebooted root while the third is down",
+                status.vouches_by.is_some().into(),
+            ),
             ("root_applied_index", "The last log entry applied", status.applied.unwrap_or(0)),
             ("root_log_entries", "Entries in the log, which snapshots keep short", status.log_entries),
         ] {

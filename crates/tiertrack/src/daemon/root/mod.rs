@@ -123,7 +123,7 @@ pub struct Args {
     reader: Option<reqwest::Url>,
     // Gets a group going again when too few roots can prove that their disks are current. The time saved was not
     // measured. Off because an old disk that votes can undo committed changes. Turn it on for one start, when you know
-    // that the disk was not put back. See journal/old-disks.md and journal/bugs/root-reboot-with-one-down.md.
+    // that the disk was not put back. See journal/old-disks.md and journal/pledges.md.
     /// Carry on from --data even if it is empty, old or unproven. For one start only: it can lose data.
     #[arg(long)]
     trust_disk: bool,
@@ -226,6 +226,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         snapshot_every: SNAPSHOT_EVERY,
         compare_every: COMPARE_EVERY,
         transport: peers.clone(),
+        witness: vault.clone().map(|vault| Arc::new(vault) as _),
         stamp: Arc::new(move || stamper.stamp(&wall)),
     });
     let ((inquire, inquirers), (receive, receipts)) = (mpsc::channel(1), watch::channel(None));

@@ -1,15 +1,18 @@
 //! Carries out what [`tiertrack_root::vault`] asks of the store.
 
 use std::fs::DirBuilder;
+use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tiertrack_archive::{Error, Location, WriteOnce};
+use tiertrack_group::Witness;
 use tiertrack_root::vault::{FOLDERS, Name, Object, Reply, Request, Shelf};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
@@ -32,6 +35,8 @@ const AT_A_STOP: Duration = Duration::from_secs(5);
 const READS_AT_ONCE: usize = 64;
 /// Few enough to leave the store to the log's writes.
 const DELETES_AT_ONCE: usize = 8;
+/// The folder of the notes that it keeps as a [`Witness`].
+const PLEDGES: &str = "pledges";
 
 #[derive(Clone)]
 pub(super) struct Vault {
@@ -136,6 +141,25 @@ impl Shelf for Vault {
             within(patience, self.store.get(&name.to_string())).await.map(Vec::from)
         };
         self.runtime.block_on(stream::iter(names).map(read).buffered(READS_AT_ONCE).try_collect())
+    }
+}
+
+impl Witness for Vault {
+    fn add(&self, note: String) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(
+            async move { self.store.create(&format!("{PLEDGES}/{note}"), note.into()).await.map_err(io::Error::other) },
+        )
+    }
+
+    fn remove(&self, note: String) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async move { self.store.delete(&format!("{PLEDGES}/{note}")).await.map_err(io::Error::other) })
+    }
+
+    fn list(&self) -> BoxFuture<'_, io::Result<Vec<String>>> {
+        Box::pin(async {
+            let names = self.store.list(PLEDGES).await.map_err(io::Error::other)?;
+            Ok(names.iter().filter_map(|name| Some(name.split_once('/')?.1.to_owned())).collect())
+        })
     }
 }
 

@@ -110,6 +110,25 @@ fn restored_or_founded_anew_under_load_the_roots_take_nothing_back() {
     watch.finish(&network);
 }
 
+#[test]
+fn two_roots_take_nothing_back_when_each_reboots_while_the_third_is_down() {
+    let mut network = start();
+    let watch = Watch::start(&network);
+    watch.await_progress(&ROOTS);
+    await_vault(&network, "r1", "whole");
+    network.kill("r3");
+    for (root, other) in [("r1", "r2"), ("r2", "r1")] {
+        until("the other holds its pledge", || network.metrics(other).contains("root_holds_pledge 1"));
+        network.kill(root);
+        fs::remove_file(network.node(root).tls.join("witness")).unwrap();
+        network.restart(root);
+        watch.await_progress(&["r1", "r2"]);
+    }
+    network.restart("r3");
+    watch.await_progress(&ROOTS);
+    watch.finish(&network);
+}
+
 fn loses_nothing_and_awaits_no_depot(mut network: Network) {
     succeeded(network.cli("r1", &["backup", "saved"]));
     change_everything(&network);
