@@ -129,6 +129,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Pledges: a root reboots while another is down](pledges.md)
 - [A root whose bytes are wrong](damaged-roots.md), on disk or in memory
 - [Elections on a slow disk](slow-disks-and-elections.md)
+- [A node that has died is not waited for as a silent one is](word-of-a-death.md)
 - [A root with a full disk](full-disk.md)
 - [Snapshots by replay time](timed-snapshots.md)
 - [Reading earlier releases](upgrades.md)

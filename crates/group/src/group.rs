@@ -372,7 +372,12 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
             if is_voter && admission::has_rival(shared, running).await {
                 return shared.health.fail(Fault::Rivalled);
             }
-            running.raft.runtime_config().elect(proven && store.log.is_calm() && shared.room.check().is_ok());
+            let may_stand = proven && store.log.is_calm() && shared.room.check().is_ok();
+            running.raft.runtime_config().elect(may_stand);
+            // Raft ignores this until the leader's lease is over.
+            if may_stand && has_just_lost_its_leader(shared) {
+                running.raft.trigger().elect(true).await.ok();
+            }
             sleep(ELECTION_CHECK).await;
         }
     };
@@ -396,6 +401,14 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
         }
         () = roster::run(shared, running) => Ok(()),
     }
+}
+
+/// A leader whose process has ended fails a checkup at once, and is not waited for as a silent one is. That holds only until the lease must be
+/// over, since each new pre-vote ends the last, and the links may be slow.
+fn has_just_lost_its_leader<M: Machine>(shared: &Shared<M>) -> bool {
+    let leader = shared.leader.borrow().clone();
+    let since = leader.and_then(|leader| shared.pledges.lock().absent_since(&leader.name));
+    since.is_some_and(|since| since.elapsed() <= Duration::from_millis(ELECTION_MS.1) + 3 * ELECTION_CHECK)
 }
 
 fn leader_in(metrics: &RaftMetrics<Types>) -> Option<Leader> {

@@ -113,6 +113,10 @@ impl Pledges {
         }
     }
 
+    pub fn absent_since(&self, name: &str) -> Option<Instant> {
+        self.absent.get(name).copied()
+    }
+
     /// What to do next, given the other members' names. A pledge ends as soon as its holder is absent too, while the witness can still be told.
     pub fn step(&mut self, others: &[&str], may_pledge: bool, now: Instant) -> Option<Step> {
         let partner = match *others {
