@@ -76,3 +76,14 @@ Three more faults came out as this met other work:
 ## Measured so far
 
 In a rehearsal of 2 hubs, with a third away for 25 minutes, every store's first report had no entry and 40 to 234 events, and all were current in 1.1 s. That run ended five minutes later, before every depot had paid. Twelve hours have not been run.
+
+## An owed run took another run's extremes
+
+Real processes showed it: six depots with outages of over two minutes, and random backlogs, imports, restarts and edits of rules, whose lists were compared with the true runs.
+Of 1,862 excursions in two runs, six had extremes that were too wide, and nothing else differed.
+
+The pass that finds owed runs gave the run in progress the values of any event that it did not know as another's. It knew runs that end at a reading, and open ones.
+But a restatement may also tell of an earlier run whose far end it did not read, or that was cut, as each batch of an import that comes newest first does. Now no event that names a run widens another.
+
+The simulator had never met it. It needs a run that is confirmed, owed and never restated itself, while a late reading reaches an earlier and long one. Its imports have runs of 12 s, and a rule that was put later reads 1,000 readings on.
+My first test passed without the fix: the late reading shared a log time with the one that ended the run, so that was read again.

@@ -6,8 +6,8 @@ use std::cmp::Ordering;
 use tiertrack_query::Reading;
 
 use super::fixtures::{
-    COLD, CUT, DEPOT, MEND, START, WARM, WIPE, all_rows, cut_off_under_a_rule, delete_rule, demand_promises,
-    excursion_starts, have_excursion, now, play, put_rule, source, wipe,
+    self, COLD, CUT, DEPOT, MEND, START, WARM, WIPE, all_rows, cut_off_under_a_rule, delete_rule, demand_promises,
+    excursion_starts, have_excursion, hushed, now, play, put_rule, read, source, wipe,
 };
 use crate::action::Action;
 use crate::clock::{DAY, HOUR};
@@ -218,4 +218,26 @@ fn a_late_reading_disproves_one_owed_run_and_widens_another() {
     starts[5] -= 4000;
     starts.remove(3);
     assert_eq!(Vec::from_iter(listed.map(|(id, it)| it.start(id))), starts);
+}
+
+/// The late reading lengthens an earlier run, which is restated without its far end.
+#[test]
+fn an_owed_run_takes_no_values_from_an_earlier_one_that_is_restated_while_it_goes_on() {
+    let rules = [("x".to_owned(), Rule { condition: Condition::Between(-100, 100), held_for: 5000 })].into();
+    let mut world = hushed(Plan { rules, ..fixtures::plan() });
+    read(&mut world, 0, COLD, 10_000);
+    let late = Reading { sensor: 0, time: now(&world) - 1000, value: 50_000 };
+    (0..20).for_each(|_| read(&mut world, 0, late.value, 1000));
+    read(&mut world, 0, COLD, 10_000);
+    play(&mut world, &[(CUT, 1000)]);
+    (0..2).for_each(|_| read(&mut world, 0, WARM, 10_000));
+    world.send(1, &[late]).unwrap();
+    demand_promises(&mut world, 1000);
+    (0..20).for_each(|_| have_excursion(&mut world));
+    come_back(&mut world);
+    assert_eq!(excursion_starts(&world).len(), 1);
+    settle(&mut world);
+    let record = world.control.state.excursions();
+    let maxima = Vec::from_iter(record.newest_first(None, false).map(|it| it.1.extremes.max));
+    assert_eq!(maxima, [&[WARM; 21][..], &[late.value]].concat());
 }

@@ -266,6 +266,8 @@ impl EndedRuns {
             (Stage::Confirmed(start), _) if open.is_none() => (Some(Seen { sensor, start, extremes }), None),
             (_, Some((start, RunEnd::Open))) => (Some(touched(open.map_or(start, |it| it.start.min(start)))), None),
             (_, Some((start, RunEnd::At(end)))) => (open, Some((end, touched(start)))),
+            // It is another run, or else its heading has touched this one.
+            (_, Some(_)) => (open, None),
             (Stage::Ended(end), _) => (None, widened.map(|it| (end, it))),
             (Stage::Cut(_), _) => (None, None),
             (Stage::Restated { from, to, .. }, _) => {
