@@ -693,6 +693,7 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 - [An old copy listed readings as lost that had counted](image-from-two-starts-before.md)
 - [A dead process's last report can delay a reset](late-report-delays-a-reset.md)
 - [Log time stood still after a restart in the middle of a rebase](log-time-stands-still-after-an-offering.md)
+- [A reading that was logged again after a restart made its sensor active](offered-reading-passes-for-new.md)
 - [A long tally kept a depot on a slow link from ever being reset](long-tally-on-a-slow-link.md)
 - [A lost disk's alarm came a report too soon, and cleared at once after a long outage](lost-disk-alarm-off-by-one.md)
 - [A disk that had started often was not recognised at a reset](many-starts-before-a-reset.md)

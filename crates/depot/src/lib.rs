@@ -160,7 +160,7 @@ pub struct Depot<L> {
     sealed: Time,
     /// What `sealed` was before it was raised with no write, and what it was raised to. The next write makes that last.
     unwritten_seal: Option<(Time, Time)>,
-    /// The last log time of earlier boots, or of readings that a rebase has moved.
+    /// The last log time that an earlier process gave, or that a rebase has moved readings to.
     inherited: Time,
     standing: Standing,
     /// It is on the active link, and has yet to be answered.

@@ -293,8 +293,12 @@ impl<L: Log> Depot<L> {
             let others = vec![Record::Reset { at: at.min(logged_at - 1), noticed_at: self.clock.at(now) }];
             self.log.append_batch(Batch { logged_at, boot: self.boot, readings: Vec::new(), others })?;
         }
+        // Neither a log time that another process gave, nor one that stands in for the batch's own, shows how old it is.
+        let is_of_this_start = batch.boot == self.boot || self.earlier_boots.contains(&batch.boot);
+        if added > 0 && if logged_at == batch.logged_at { !is_of_this_start } else { !is_stray } {
+            self.inherited = self.inherited.max(logged_at);
+        }
         if added > 0 && logged_at != own_time {
-            self.inherited = if is_stray { self.inherited } else { self.inherited.max(logged_at) };
             let new = Moved { to: logged_at, readings: 0, first: first.time };
             queue.moved.insert(queue.moved.filter(|moved| moved.to == logged_at).unwrap_or(new)).readings += added;
         }

@@ -1,12 +1,13 @@
 //! When rows settle, and who is shown as silent, stale or throttled.
 
 use tiertrack_protocol::answers::Row;
-use tiertrack_query::Profile;
+use tiertrack_query::{Log, Profile};
 use tiertrack_root::{Change, Command};
 
 use super::budget::costly;
 use super::fixtures::{
-    DEPOT, ROOT, all_rows, cut_off_under_a_rule, demand_promises, hushed, plan, play, read, running, source,
+    BACKUP, CUT, DEPOT, MEND, RESTORE, ROOT, all_rows, cut_off_under_a_rule, demand_promises, hushed, plan, play, read,
+    running, source,
 };
 use super::{HOME, after, calm};
 use crate::action::Action;
@@ -52,6 +53,31 @@ fn a_slow_sensor_in_a_log_that_is_ahead_is_silent_by_log_time() {
     assert!(!source(&mut world).silent.contains_key("s1-0"), "it is silent before twice its period after `logged_at`");
     world.run_for(120_000).unwrap();
     assert!(source(&mut world).silent.contains_key("s1-0"), "a quiet sensor is not silent");
+}
+
+/// An old image with a fast clock takes a sensor's last reading. Its power fails once it has rebased, and before it has logged that again.
+#[test]
+fn a_reading_that_is_logged_again_after_a_restart_does_not_make_its_sensor_active() {
+    let back_in_touch = || {
+        let mut world = hushed(plan());
+        play(&mut world, &[(BACKUP, 0)]);
+        read(&mut world, 0, 1, 10_000);
+        play(&mut world, &[(CUT, 0), (RESTORE, 0), (Action::Reboot { depot: 1, error: 45_000 }, 10_000)]);
+        read(&mut world, 0, 2, 15_000);
+        play(&mut world, &[(MEND, 0)]);
+        world
+    };
+    let (mut trial, mut world) = (back_in_touch(), back_in_touch());
+    while trial.sites[1].disk().tip().readings() < 2 && trial.now < HOUR {
+        trial.run_for(1).unwrap();
+    }
+    world.run_for(trial.now - 1 - world.now).unwrap();
+    after(&mut world, Action::Tear { depot: 1, durable: true }, 15_000);
+    assert!(!world.sites[1].disk().branches().is_empty(), "the power did not fail in the middle of the rebase");
+    after(&mut world, Action::Reboot { depot: 1, error: 0 }, 0);
+    demand_promises(&mut world, 20_000);
+    let source = source(&mut world);
+    assert!(source.readings == 2 && !source.stale && source.silent.contains_key("s1-0"), "{source:?}");
 }
 
 /// No system can tell that from a report that is old, and the guide states it as a limit.
