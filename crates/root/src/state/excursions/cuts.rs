@@ -1,7 +1,7 @@
 //! Ends runs from outside: at the end of their rule, or the retirement of their sensor.
 
 use tiertrack_protocol::Cursor;
-use tiertrack_query::{DepotId, ExcursionEvent, Relabels, Sensor, SensorNo, Stage, Time};
+use tiertrack_query::{DepotId, ExcursionEvent, Relabels, Sensor, SensorNo, Stage, Time, Version};
 
 use super::merging::Run;
 use super::{ExcursionId, Report};
@@ -70,12 +70,10 @@ impl State {
         self.cursor(depot).time.min(earlier.unwrap_or(Time::MAX))
     }
 
-    /// Where a run ends, if its depot was looking back for its rule at `before`, and has shown its sensor's retirement on this disk.
+    /// Where a run ends, if its depot had yet to look back for its rule at `before`, and has shown its sensor's retirement on this disk.
     pub(super) fn retirement_under_new_rule(&self, id: ExcursionId, before: Cursor) -> Option<Time> {
-        self.catalog
-            .rules
-            .get(id.rule)
-            .filter(|it| (before.looked_back() + 1..=before.version).contains(&it.terms.born))?;
+        let newest = if self.is_as_release_0_5() { before.version } else { Version::MAX };
+        self.catalog.rules.get(id.rule).filter(|it| (before.looked_back() + 1..=newest).contains(&it.terms.born))?;
         self.excursions.retired_at.get(&(id.depot, id.sensor)).copied().filter(|&at| Some(at) > before.broke_at)
     }
 
