@@ -904,6 +904,7 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 - [A maintenance that a page rests on can be dropped, so that its note stops the page](maintenance-that-a-page-rests-on-can-be-dropped.md)
 - [An excursion that was escalated as unacknowledged was listed as acknowledged](note-from-a-maintenance-listed-as-counting.md)
 - [A note that was made in a maintenance stopped a page](note-in-a-maintenance-stopped-a-page.md)
+- [A note that came just after a maintenance had begun stopped its page](note-just-after-a-maintenance-began.md)
 - [A second page was missed between two maintenances](page-between-two-maintenances.md)
 - [The page misstated maintenance](page-misstates-maintenance.md)
 - [A freezer that was still warm after its maintenance paged nobody](still-warm-after-maintenance.md)

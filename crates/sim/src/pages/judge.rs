@@ -15,6 +15,15 @@ use tiertrack_root::{Acknowledgement, Change, Command, Excursion, ExcursionId, S
 use crate::roster::{Node, Roster};
 use crate::staff::is_staffs;
 
+struct Arrival {
+    /// The note's date may be anything, and is true if it is within a second of this.
+    at: Time,
+    /// The ids of those that there were.
+    windows: Vec<String>,
+    /// Its excursion had ended then, at this time, which the roots' had stepped back from.
+    after_end: Option<Time>,
+}
+
 #[derive(Default)]
 pub struct Judge {
     /// As the operator asked for them, each with when it was ended.
@@ -23,8 +32,10 @@ pub struct Judge {
     versions: BTreeMap<Version, Time>,
     /// By the ids that people see.
     pages: BTreeMap<String, Vec<Time>>,
-    /// When each note that was made at the roots came. Its date may be anything, and is true if it is within a second of that.
-    arrivals: BTreeMap<(String, String, String), Time>,
+    /// Of each note that was made at the roots.
+    arrivals: BTreeMap<(String, String, String), Arrival>,
+    /// The ids of the windows before the last command. Notes are made at the roots just ahead of a command.
+    earlier_windows: Vec<String>,
     /// The latest that the roots' time has been.
     latest: Time,
     /// Those that were over, and were owed nothing, when that time had stepped back and the last change of maintenance came, dated before their ends.
@@ -37,6 +48,7 @@ pub struct Judge {
 
 impl Judge {
     pub fn note(&mut self, command: &Command, state: &State, roster: &Roster) {
+        self.earlier_windows = self.windows.iter().map(|it| it.0.id.clone()).collect();
         let Command::Admin { time, change, .. } = command else { return };
         // Roots that take a change have gathered all that a restore can bring back.
         self.forget_what_a_restore_undid(state);
@@ -69,7 +81,9 @@ impl Judge {
         }
         for (id, it) in state.excursions().newest_first(None, false) {
             for note in it.notes().filter(|note| !is_staffs(note)) {
-                self.arrivals.entry((text_of(id, state), note.by.clone(), note.note.clone())).or_insert(now);
+                let after_end = it.end.filter(|&end| now < end.min(self.latest) - CLOCK_TOLERANCE);
+                let arrival = || Arrival { at: now, windows: self.earlier_windows.clone(), after_end };
+                self.arrivals.entry((text_of(id, state), note.by.clone(), note.note.clone())).or_insert_with(arrival);
             }
         }
     }
@@ -90,6 +104,17 @@ impl Judge {
     }
 
     fn is_held(&self, id: ExcursionId, time: Time, state: &State, roster: &Roster) -> bool {
+        self.is_held_by(|_| true, id, time, state, roster)
+    }
+
+    fn is_held_by(
+        &self,
+        is_among: impl Fn(&MaintenanceWindow) -> bool,
+        id: ExcursionId,
+        time: Time,
+        state: &State,
+        roster: &Roster,
+    ) -> bool {
         let depot = &roster.depots[id.depot as usize];
         let first = depot.first_of_stay(id.sensor.into());
         let stay = depot.sensors.iter().enumerate().filter(|it| depot.first_of_stay(it.0) == first).map(|it| it.1);
@@ -104,7 +129,7 @@ impl Judge {
             "sensor" => texts.contains(&sensor.name),
             _ => texts.contains(sensor.labels.kind),
         };
-        self.in_force(state).any(|(window, ended_at)| {
+        self.in_force(state).filter(|it| is_among(it.0)).any(|(window, ended_at)| {
             (window.from..ended_at.unwrap_or(window.to)).contains(&time) && window.labels.0.iter().all(has_label)
         })
     }
@@ -173,17 +198,22 @@ impl Judge {
         let is_held = |time| self.is_held(id, time, state, roster);
         // A reading may be dated ahead, so only the end of a hold is a time by the roots' clock.
         let from = if extent.start < free && is_held(free - 1) { free } else { Time::MIN };
-        let could_page = |time| {
+        let could_page = |(time, windows): (Time, Option<&Vec<String>>)| {
+            // A window begins when it is asked for, and holds nothing until the roots have taken it.
+            let was_there = |it: &MaintenanceWindow| windows.is_none_or(|ids| ids.contains(&it.id));
             // Once the hold that it ended in is over, no later maintenance holds its page.
             let since = |end| self.turns(state).filter(move |turn| (end..=time).contains(turn)).chain([end - 1]);
             let is_over = extent.end.is_some_and(|end| end <= time && !since(end).all(is_held));
-            from.max(extent.explained_until.unwrap_or(from)) <= time && (is_over || !is_held(time))
+            from.max(extent.explained_until.unwrap_or(from)) <= time
+                && (is_over || !self.is_held_by(was_there, id, time, state, roster))
         };
         let made_at = |note: &Acknowledgement| {
-            let came = self.arrivals.get(&(text.clone(), note.by.clone(), note.note.clone())).copied();
-            came.filter(|came| (note.at - came).abs() > 1000).unwrap_or(note.at)
+            let arrival = self.arrivals.get(&(text.clone(), note.by.clone(), note.note.clone()));
+            let came = arrival.map(|it| it.at).filter(|came| (note.at - came).abs() > 1000);
+            let times = [came.unwrap_or(note.at)].into_iter().chain(arrival.and_then(|it| it.after_end));
+            times.map(move |time| (time, arrival.map(|it| &it.windows)))
         };
-        let (pages, notes) = (self.pages.get(&text), Vec::from_iter(it.notes().map(made_at)));
+        let (pages, notes) = (self.pages.get(&text), Vec::from_iter(it.notes().flat_map(made_at)));
         ensure!(
             pages.is_some_and(|all| all.iter().any(|&at| from <= at)) || notes.iter().copied().any(could_page),
             "a page is missed: {text}, {id:?}, {extent:?}, is free from {free}, and has pages {pages:?} and notes {notes:?} at {now}, under {:?}",
