@@ -23,6 +23,8 @@ const ROW_WAIT: Millis = 10_000;
 const LONG_WAIT: Millis = 60_000;
 /// Some rounds, and an election.
 const SLACK: Millis = 10_000;
+/// What each further election may cost a wait, beside the time in which nobody leads.
+const LOST_TO_AN_ELECTION: Millis = 2000;
 const INSIDE_FOR: Millis = 5000;
 /// The 5 s that a new sensor is given, and a round or two.
 const WARM_UP: Millis = 10_000;
@@ -129,6 +131,8 @@ struct Stretch {
 pub struct Judge {
     /// The last round's instant and time.
     last: (Instant, Time),
+    /// The first round of each leader, and how long there had been none.
+    elections: Vec<(Instant, Millis)>,
     coverage: BTreeMap<String, Option<Time>>,
     stretches: BTreeMap<(QueryId, Group), Vec<Stretch>>,
     /// Since when each trouble has been seen in every round, with no alarm, and the longest that it has had to wait.
@@ -143,6 +147,11 @@ pub struct Judge {
 }
 
 impl Judge {
+    /// Call before the first round of a new leader.
+    pub fn note_election(&mut self, at: Instant) {
+        self.elections.push((at, at - self.last.0));
+    }
+
     pub fn check_round(&mut self, verdicts: &Verdicts, scene: &Scene) -> Result<()> {
         let (watched, time) = (scene.watched(), scene.answers.time);
         let last = std::mem::replace(&mut self.last, (scene.at, time));
@@ -305,7 +314,12 @@ impl Judge {
             (trouble, (since, longest.max(wait)))
         });
         self.unraised = unraised.collect();
-        let missed = self.unraised.iter().find(|(_, (since, wait))| scene.at - since > wait + SLACK);
+        let lost_since = |since: Instant| {
+            let further = self.elections.iter().filter(|it| it.0 > since).skip(1);
+            further.map(|it| it.1 + LOST_TO_AN_ELECTION).sum::<Millis>()
+        };
+        let missed =
+            self.unraised.iter().find(|(_, (since, wait))| scene.at - since > wait + SLACK + lost_since(*since));
         ensure!(missed.is_none(), "an alarm is missed: {missed:?}");
         Ok(())
     }

@@ -69,7 +69,11 @@ impl World {
         }
         let last = self.alarms.leader.take();
         let Some(leader) = self.control.leader.filter(|_| self.control.can_judge(at)) else { return Ok(()) };
-        let mut own = last.filter(|it| it.0 == leader).unwrap_or_default().1;
+        let last = last.filter(|it| it.0 == leader);
+        if last.is_none() {
+            self.alarms.judge.note_election(at);
+        }
+        let mut own = last.unwrap_or_default().1;
         let verdicts = self.control.judge_round(at, &mut own)?;
         (self.alarms.round_at, self.alarms.leader) = (at + ROUND, Some((leader, own)));
         let answers = self.control.answers(at, (!verdicts.breaches.is_empty()).then_some(0))?;
