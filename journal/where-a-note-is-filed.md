@@ -24,14 +24,26 @@ A new note repeats only one that was written on the same id.
 
 **At the roots, a note is placed once under each version of a rule.** If its id would not find that place again, the roots keep it, by a digest of the note.
 While a depot has pending readings and nothing as new as the note's run has counted, only the id can place the note. It waits among those that are not listed.
+Another sensor may have counted newer readings, though. So while any are pending, a note on an open run also goes to no excursion that began earlier and that no reading has ended.
 
 | Option | Why not |
 |---|---|
 | The roots prefer any part that has the same words and date | One request may put a note on two excursions that overlap |
 | The roots move a note when a part with its id turns up | A note that has stopped one page would have to start it again. The contract has notes stay, and the new part page |
-| A flag in the note, that its run was pending | Exact even if another sensor has counted newer readings. But notes are in the signed history, and the cursor shows the usual case |
+| A flag in the note, that its run was pending | It would spare a note that wait where the pending readings are another sensor's. But notes are in the signed history, and the wait only lets a page go out |
+| The depot keeps the note until its run has counted | The audit log would lack it for as long as an operator takes to decide |
 
-What is left: if another sensor at that depot has counted newer readings, a note on a pending run can still go to its sensor's open excursion. The new run then pages.
+### A repeat from a depot whose clock was in doubt
+
+In seed 50062 the same words were written on a depot's disk and on its old image, with no `seen_at`, and the roots listed both. A note's `age` was zero unless its author had said when they saw the list, and that is how the roots told a second note from a repeat.
+But the depot adds its clock's possible lead to the same number.
+
+| Option | Why not |
+|---|---|
+| A field for it | The type is in the history |
+| The roots take it for a repeat unless its author can have seen the first | That drops a true second note whenever the lead is large |
+| The depot sends no note that repeats another in its book | It may not know which of the two the roots have |
+| **The age is odd if its author gave a time** | Chosen. It is an upper bound, so a millisecond more is still true |
 
 ## The judge
 

@@ -91,11 +91,29 @@ impl GivenNote {
 /// How a depot showed an excursion to a note's author. The roots may never see it so.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sight {
-    /// The longest before the note's date that this may have been. It is zero only if its author did not say, and the date is sure.
+    /// The longest before the note's date that this may have been. It is rounded up to be odd if its author said when that was, and even
+    /// if not, since a type that is in the history can gain no field.
     pub age: Millis,
     /// Or as less than late readings had shown it to be by the time that the note was sent.
     pub was_explained: bool,
     pub was_over: bool,
+}
+
+impl Sight {
+    pub fn age_of(given: &GivenNote) -> Millis {
+        (given.at - given.counts_at()) | Millis::from(given.is_dated_by_author())
+    }
+
+    fn is_dated_by_author(self) -> bool {
+        self.age % 2 == 1
+    }
+
+    /// For a note whose date, `at`, may be ahead by `lead`.
+    #[must_use]
+    pub fn allowing_for(self, lead: Millis, at: Time) -> Sight {
+        let age = self.age.saturating_add(lead).min(at);
+        Sight { age: age + (age - self.age).rem_euclid(2), ..self }
+    }
 }
 
 /// A note that was made at a depot. It names its excursion in two ways, since the roots may have listed that run under another id.
@@ -123,7 +141,8 @@ impl DepotNote {
 
     /// Whether it may be that note sent again. If its author said when they saw the list, its depot has told it from its copies.
     pub fn is_copy_of(&self, listed: &Acknowledgement) -> bool {
-        listed.repeats(&self.acknowledgement) && (self.sight.age == 0 || listed.at == self.acknowledgement.at)
+        listed.repeats(&self.acknowledgement)
+            && (!self.sight.is_dated_by_author() || listed.at == self.acknowledgement.at)
     }
 
     /// In bytes, roughly.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Now;
 use tiertrack_protocol::message::DepotToHub;
-use tiertrack_protocol::notes::{Acknowledgement, DepotNote, GivenNote};
+use tiertrack_protocol::notes::{Acknowledgement, DepotNote, GivenNote, Sight};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::STALE_AFTER;
 use tiertrack_query::{Floor, Follower, Log, Millis, News, RuleId, SensorNo, Stage, Time, Tip, is_gone};
@@ -181,7 +181,7 @@ impl LocalExcursions {
                 to: it.extent.end.unwrap_or(given.at.max(newest.unwrap_or(0)).max(it.extent.start)),
                 listed_to,
                 acknowledgement: given.as_listed(),
-                sight: it.sight(listed_to, (given.at - given.counts_at()).max(given.is_dated_by_author().into())),
+                sight: it.sight(listed_to, Sight::age_of(given)),
             })
         };
         let notes = ids.iter().map(|id| note_for(id).ok_or_else(|| NoteError::Unknown(id.clone())));

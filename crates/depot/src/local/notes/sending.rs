@@ -45,10 +45,10 @@ pub(super) struct Reply {
 impl Kept {
     fn as_sent(&self, filed_under: &str, logged_to: Time, record: &Record) -> DepotNote {
         let note = &self.note;
-        let age = note.sight.age.saturating_add(self.lead).min(note.acknowledgement.at);
+        let sight = note.sight.allowing_for(self.lead, note.acknowledgement.at);
         let listed = record.all().find(|it| it.id == filed_under);
         let is_outdated = listed.is_some_and(|it| it.was_renewed_since(note.listed_to, note.sight));
-        let sight = Sight { age, was_explained: note.sight.was_explained || is_outdated, ..note.sight };
+        let sight = Sight { was_explained: sight.was_explained || is_outdated, ..sight };
         DepotNote { listed_to: note.listed_to.max(logged_to), sight, ..note.clone() }
     }
 }

@@ -58,6 +58,10 @@ impl State {
         // The roots' time may have stepped back since.
         let is_of_this_page =
             began_at.into_iter().flatten().all(|at| at <= written.start || at > now + CLOCK_TOLERANCE);
+        // No clock says how long after the tick it came, and a maintenance may have begun meanwhile.
+        let came_before = |at: Time| (dated + 1).clamp(at + 2 * TICK, at + CLOCK_TOLERANCE).max(now + 1);
+        let may_be_held = |at| pages.holds(id, now..came_before(at)).is_some_and(|it| it.1);
+        let was_held = was_held || self.ticked_at.is_some_and(may_be_held);
         let answer =
             is_of_this_page.then_some(Answer { after: freed_at, weight: if was_held { Weight::Noted } else { most } });
         drop(pages);

@@ -254,9 +254,12 @@ impl State {
             }
             let is_named = id.start <= note.to && record.text_of(&self.catalog, id) == note.excursion;
             let has_its_rule = note.rule_id.is_none_or(|rule| rule == id.rule);
-            // An open one may only seem to reach the note's run, since the reading that ends it is pending too.
+            // One that no reading has ended may only seem to reach the note's run, since that reading is pending too.
+            // A depot shows a run of pending readings only while it is open.
             let cursor = self.cursor(id.depot);
-            let is_uncounted = cursor.pending > 0 && cursor.newest < note.from && !self.is_as_release_0_5();
+            let may_end_first = extent.start < note.from && (it.end.is_none() || it.is_cut) && !note.sight.was_over;
+            let is_uncounted =
+                cursor.pending > 0 && (cursor.newest < note.from || may_end_first) && !self.is_as_release_0_5();
             let has_its_run = extent.overlaps(note.from, note.to.max(note.from + 1)) && !is_uncounted;
             (is_placed || is_named || has_its_run).then_some((
                 (is_placed || is_named) && has_its_rule,

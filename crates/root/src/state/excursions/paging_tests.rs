@@ -5,7 +5,7 @@ use std::ops::Range;
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
-use tiertrack_protocol::notes::{DepotNote, Sight};
+use tiertrack_protocol::notes::{DepotNote, GivenNote, Sight};
 use tiertrack_protocol::relay::Outcome;
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::{Selector, Tuning};
@@ -117,14 +117,17 @@ fn a_note_that_comes_again_stays_where_it_was_placed_though_its_id_or_its_times_
 #[test]
 fn a_note_on_a_run_of_pending_readings_goes_to_no_open_excursion_until_those_have_counted() {
     let two_runs = [event(90, Stage::Ended(at(30))), event(90, Stage::Confirmed(at(40)))];
-    for (events, start) in [(&two_runs[..], 40), (&[], 10)] {
+    // Another sensor's readings may have counted meanwhile.
+    for ((events, start), newest) in [(&two_runs[..], 40), (&[], 10)].into_iter().cartesian_product([20, 79]) {
         let (mut state, note) = (founded(), depot_note(40, 70));
         let cursor = &mut state.depots[0].reported.cursor;
-        (cursor.pending, cursor.newest) = (50, at(20));
+        (cursor.pending, cursor.newest) = (50, at(newest));
         report(&mut state, 0, 80, &[event(20, Stage::Confirmed(at(10)))]);
         assert_eq!((state.take_depot_note(0, &note), noted(&state)), (Outcome::Taken, vec![]));
-        state.depots[0].reported.cursor.newest = at(85);
-        report(&mut state, 0, 90, events);
+        let before = state.cursor(0);
+        let cursor = &mut state.depots[0].reported.cursor;
+        (cursor.time, cursor.pending, cursor.newest) = (at(90), 0, at(85));
+        state.take_excursions(0, before, events);
         assert_eq!(noted(&state), [at(start)]);
     }
 }
@@ -566,6 +569,24 @@ fn a_note_that_is_dated_ahead_answers_only_the_page_that_it_came_in() {
     assert_eq!(taken, [true, false, false]);
 }
 
+/// The note's root has a clock that is a little behind the leader's, or far out.
+#[test]
+fn a_note_stops_no_page_if_a_maintenance_may_have_begun_since_the_last_tick() {
+    for (dated, begins, is_taken) in
+        [(-100, 300, false), (100, 300, false), (9_000_000, 300, false), (3000, 2000, false), (100, 1500, true)]
+    {
+        let (mut state, id) = (founded(), ExcursionId { start: at(10), depot: 0, sensor: 0, rule: 0 });
+        report(&mut state, 0, 15, &[event(15, Stage::Confirmed(at(10)))]);
+        state.ticked_at = Some(at(20) - begins);
+        change(&mut state, 15, window(20..40));
+        let change = Change::Acknowledge { ids: vec![id], note: "seen".into(), seen_at: None };
+        state.apply(Command::Admin { who: "shift".into(), time: at(20) - begins + dated, change });
+        report(&mut state, 0, 35, &[event(35, Stage::Ended(at(30)))]);
+        let pages = Vec::from_iter(state.pages().owed(at(50)).map(|it| it.2.is_taken));
+        assert_eq!(pages, [is_taken], "dated {dated} ms after a tick, and held from {begins} ms after it");
+    }
+}
+
 /// What roots owe at the end, once they are restored from before an excursion and have this one's history.
 fn owed_after_restore(first: &State, events: &[ExcursionEvent], is_history_first: bool) -> Vec<(Notice, OwedPage)> {
     let (mut restored, history) = (founded(), || Command::History(first.history().blocks().to_vec()));
@@ -675,9 +696,11 @@ fn a_second_note_in_the_same_words_is_listed_and_a_retry_of_either_is_not() {
             Change::Acknowledge { ids: vec![id], note: "checked".into(), seen_at: seen.map(at) },
         );
     }
-    for (second, age) in [(41, 500), (41, 500), (60, 0)] {
-        let acknowledgement = Acknowledgement { by: "shift".into(), at: at(second), note: "checked".into() };
-        let note = DepotNote { acknowledgement, sight: Sight { age, ..Sight::default() }, ..depot_note(10, second) };
+    // A depot's clock may be ahead by so many milliseconds.
+    for (second, seen, lead) in [(41, Some(40), 0), (41, Some(40), 7), (60, None, 0), (70, None, 7), (80, None, T)] {
+        let given = GivenNote { by: "shift".into(), at: at(second), note: "checked".into(), seen_at: seen.map(at) };
+        let sight = Sight { age: Sight::age_of(&given), ..Sight::default() }.allowing_for(lead, given.at);
+        let note = DepotNote { acknowledgement: given.as_listed(), sight, ..depot_note(10, second) };
         assert_eq!(state.take_depot_note(0, &note), Outcome::Taken);
     }
     assert_eq!(Vec::from_iter(state.excursions.get(id).unwrap().notes().map(|it| it.at)), [20, 40, 41].map(at));
