@@ -3,7 +3,9 @@
 //! Encoding and decoding are one operation, [`Odds::code`]: it takes the bit if that is known, and returns it either
 //! way. A model written once against it therefore cannot disagree with itself.
 
-use crate::RangeCoder;
+use std::hint::select_unpredictable;
+
+use crate::{Direction, RangeCoder, Run};
 
 pub type Coder = RangeCoder<'static>;
 
@@ -24,11 +26,21 @@ impl Odds {
     /// A decoder ignores `bit`.
     #[inline(always)]
     pub fn code(&mut self, coder: &mut RangeCoder, bit: bool) -> bool {
-        let bit = coder.bit(self.one, bit);
+        self.learn(coder.bit(self.one, bit))
+    }
+
+    #[inline(always)]
+    fn code_in(&mut self, coder: &mut impl Direction, bit: bool) -> bool {
+        self.learn(coder.bit(self.one, bit))
+    }
+
+    #[inline(always)]
+    fn learn(&mut self, bit: bool) -> bool {
         let shift = (u32::from(self.seen) + 2).ilog2();
-        self.seen = (self.seen + 1).min(126);
+        self.seen = self.seen.min(125) + 1;
         // Neither step can reach 0 or 65,536, so both bits always stay possible.
-        self.one = if bit { self.one + ((u16::MAX - self.one) >> shift) } else { self.one - (self.one >> shift) };
+        let (up, down) = (self.one.wrapping_add(!self.one >> shift), self.one.wrapping_sub(self.one >> shift));
+        self.one = select_unpredictable(bit, up, down);
         bit
     }
 }
@@ -53,22 +65,37 @@ impl Default for Integers {
 
 impl Integers {
     pub fn code(&mut self, coder: &mut RangeCoder, value: i64) -> i64 {
-        if self.zero.code(coder, value == 0) {
+        coder.run(Integer(self, value))
+    }
+}
+
+struct Integer<'a>(&'a mut Integers, i64);
+
+impl Run for Integer<'_> {
+    type Output = i64;
+
+    #[inline(always)]
+    fn code(self, coder: &mut impl Direction) -> i64 {
+        let Integer(Integers { zero, negative, length, leading }, value) = self;
+        if zero.code_in(coder, value == 0) {
             return 0;
         }
-        let negative = self.negative.code(coder, value < 0);
+        let negative = negative.code_in(coder, value < 0);
         let given = value.unsigned_abs().max(1);
         let mut node = 1;
         for place in (0..6).rev() {
-            node = node * 2 + usize::from(self.length[node].code(coder, given.ilog2() >> place & 1 == 1));
+            node = node * 2 + usize::from(length[node].code_in(coder, given.ilog2() >> place & 1 == 1));
         }
         let top = node - 64;
         let mut magnitude = 1_u64;
         for place in (0..top).rev() {
-            let mut even = Odds::default();
-            let odds = if magnitude < 4 { &mut self.leading[top][magnitude as usize] } else { &mut even };
-            magnitude = magnitude * 2 + u64::from(odds.code(coder, given >> place & 1 == 1));
+            let bit = given >> place & 1 == 1;
+            let bit = match magnitude {
+                ..4 => leading[top][magnitude as usize].code_in(coder, bit),
+                _ => coder.bit(Odds::default().one, bit),
+            };
+            magnitude = magnitude << 1 | u64::from(bit);
         }
-        if negative { magnitude.wrapping_neg() as i64 } else { magnitude as i64 }
+        select_unpredictable(negative, magnitude.wrapping_neg(), magnitude) as i64
     }
 }
