@@ -7,6 +7,8 @@ use std::sync::Arc;
 use tiertrack_mapping::Mappings;
 use tiertrack_query::{Layout, Time, Version};
 
+use crate::parse::KnownLines;
+
 #[derive(Default)]
 pub struct Vocabulary {
     pub working: BTreeSet<String>,
@@ -26,6 +28,7 @@ pub struct Vocabulary {
     pub mappings: Mappings,
     /// The filters of its former mappings, oldest first, each with the version that replaced those.
     pub former_filters: Vec<(Version, Vec<String>)>,
+    pub known_lines: KnownLines,
 }
 
 impl Vocabulary {
@@ -64,6 +67,7 @@ impl Vocabulary {
             last_move: left.map(|it| it.1.version).max().unwrap_or(0),
             mappings,
             former_filters: Vec::new(),
+            known_lines: KnownLines::default(),
         }
     }
 

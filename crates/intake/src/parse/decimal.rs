@@ -19,6 +19,27 @@ pub fn time(text: &str) -> Result<Time, Flaw> {
 
 /// The number times ten to the `places`, rounded and saturated, and whether nothing was rounded away.
 fn scaled(text: &str, places: i64) -> Option<(i64, bool)> {
+    plain(text.as_bytes(), places as u32).map(|it| (it, true)).or_else(|| scaled_in_full(text, places))
+}
+
+/// The same, if it is only some digits, with perhaps a sign and a point, and needs no rounding. It is exact as a float too.
+pub(super) fn plain(text: &[u8], places: u32) -> Option<i64> {
+    let (sign, digits) = text.strip_prefix(b"-").map_or((1, text), |rest| (-1, rest));
+    if !(1..=15).contains(&digits.len()) {
+        return None;
+    }
+    let (mut value, mut decimals) = (0, 0);
+    for (at, &byte) in digits.iter().enumerate() {
+        match byte {
+            b'0'..=b'9' => value = value * 10 + i64::from(byte - b'0'),
+            b'.' if decimals == 0 && (1..digits.len() - 1).contains(&at) => decimals = (digits.len() - 1 - at) as u32,
+            _ => return None,
+        }
+    }
+    Some(sign * value * 10_i64.pow(places.checked_sub(decimals)?))
+}
+
+fn scaled_in_full(text: &str, places: i64) -> Option<(i64, bool)> {
     let (sign, text) = text.strip_prefix('-').map_or((1, text), |rest| (-1, rest));
     let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
@@ -105,6 +126,12 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_plain_number_is_read_as_any_other(text in "-?[0-9.]{0,17}", places in 0..4_u32) {
+            let quick = plain(text.as_bytes(), places);
+            prop_assert!(quick.is_none_or(|it| scaled_in_full(&text, places.into()) == Some((it, true))));
+        }
+
         #[test]
         fn what_is_printed_reads_back(thousandths in prop_oneof![-3000..3000_i64, -MAX_VALUE..=MAX_VALUE]) {
             let float = thousandths as f64 / 1000.0;

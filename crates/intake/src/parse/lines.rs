@@ -16,6 +16,7 @@ use tiertrack_depot::Incoming;
 use tiertrack_mapping::{Place, unmarked};
 use tiertrack_query::Time;
 
+use super::known::{Plain, Shapes};
 use super::series::{Origin, Origins, Series, SeriesKey};
 use super::{BadBody, Batch, Dating, Flaw, Line, Precision, decimal, excerpt};
 use crate::vocabulary::Vocabulary;
@@ -34,26 +35,7 @@ pub fn line_protocol(body: &[u8], precision: Precision, now: Time, vocabulary: &
 pub fn unmarked_lines(body: &[u8], precision: Precision, now: Time, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
     let (batch, origins) = Default::default();
     let mut writer = Writer { batch, vocabulary, origins, precision, now, time: Ok(now), dating: Dating::OnArrival };
-    let mut take = |line: &[u8], parsed: Parsed| {
-        writer.take((line.as_ptr().addr() - body.as_ptr().addr(), line), blame_carriage_return(line, parsed))
-    };
-    let mut rest = body;
-    while !rest.is_empty() {
-        let (text, garbled);
-        (text, garbled, rest) = split_at_garbled_line(rest);
-        for line in influxdb_line_protocol::split_lines(text) {
-            match parse(&with_whole_floats(line)) {
-                // A string may hold line breaks, so a stray quote makes one line of many.
-                Some(Err(_)) => {
-                    line.split('\n').try_for_each(|line| take(line.as_bytes(), parse(&with_whole_floats(line))))?
-                }
-                parsed => take(line.as_bytes(), parsed)?,
-            }
-        }
-        if !garbled.is_empty() {
-            take(garbled, Some(Err(Flaw::Line)))?;
-        }
-    }
+    vocabulary.known_lines.lend(|shapes| writer.read_all(body, shapes))?;
     Ok(Batch { origins: writer.origins.into_list(), ..writer.batch })
 }
 
@@ -132,21 +114,84 @@ pub(super) struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    /// The line's text is with where that starts in the body.
-    fn take(&mut self, (start, text): (usize, &[u8]), parsed: Parsed) -> Result<(), BadBody> {
+    fn read_all(&mut self, body: &[u8], shapes: &mut Shapes) -> Result<(), BadBody> {
+        let (mut rest, mut plain) = (body, Plain::default());
+        // A mapping may go by a line's values.
+        let may_know = !self.vocabulary.mappings.has_any_for_lines();
+        while !rest.is_empty() {
+            let (mut text, garbled);
+            (text, garbled, rest) = split_at_garbled_line(rest);
+            while !text.is_empty() {
+                let first = self.batch.items.len();
+                let line = match may_know.then(|| plain.read(text)).flatten() {
+                    Some(line) if self.read_known(&plain, shapes)? => {
+                        self.end_line(body, line.as_bytes(), false);
+                        line
+                    }
+                    Some(line) => {
+                        self.read_text(body, line)?;
+                        shapes.learn(&plain, self, first);
+                        line
+                    }
+                    None => {
+                        let line = influxdb_line_protocol::split_lines(text).next().unwrap_or(text);
+                        self.read_text(body, line).map(|()| line)?
+                    }
+                };
+                text = text.get(line.len() + 1..).unwrap_or_default();
+            }
+            if !garbled.is_empty() {
+                self.take(body, garbled, Some(Err(Flaw::Line)))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether a line of that shape has been read before.
+    fn read_known(&mut self, plain: &Plain, shapes: &mut Shapes) -> Result<bool, BadBody> {
+        self.note_timestamp(plain.timestamp);
+        let (Ok(time), Some(fields)) = (self.time, shapes.fields_of(plain, &mut self.origins)) else {
+            return Ok(false);
+        };
+        for (field, &value) in fields.iter().zip(&plain.values) {
+            self.batch.push_as(Ok(Incoming { sensor: &field.sensor, time, value }), self.dating)?;
+            self.batch.items.last_mut().into_iter().flatten().for_each(|item| item.origin = Some(field.number));
+            self.batch.place_last(field.place);
+        }
+        Ok(true)
+    }
+
+    fn read_text(&mut self, body: &[u8], line: &str) -> Result<(), BadBody> {
+        match parse(&with_whole_floats(line)) {
+            // A string may hold line breaks, so a stray quote makes one line of many.
+            Some(Err(_)) => {
+                line.split('\n').try_for_each(|line| self.take(body, line.as_bytes(), parse(&with_whole_floats(line))))
+            }
+            parsed => self.take(body, line.as_bytes(), parsed),
+        }
+    }
+
+    /// The line's `text` is a part of the `body`.
+    fn take(&mut self, body: &[u8], text: &[u8], parsed: Parsed) -> Result<(), BadBody> {
         let (first, passed_before) = (self.batch.items.len(), self.batch.passed_over.count);
-        match parsed {
+        match blame_carriage_return(text, parsed) {
             Some(Ok(line)) => self.read(&line)?,
             Some(Err(flaw)) => self.batch.push(Err(flaw))?,
             None => return Ok(()),
         }
         self.batch.attribute(|| excerpt(text));
-        let Batch { items, lines, passed_over, .. } = &mut self.batch;
+        let Batch { items, passed_over, .. } = &mut self.batch;
         // Its sender is told if it is rejected for its fields.
         let has_rest = passed_over.count > passed_before && !matches!(items[first..], [Err(Flaw::Fields)]);
         if let (true, Ok(time)) = (has_rest, self.time) {
             passed_over.note_time((self.dating == Dating::Stated).then_some(time));
         }
+        self.end_line(body, text, has_rest);
+        Ok(())
+    }
+
+    fn end_line(&mut self, body: &[u8], text: &[u8], has_rest: bool) {
+        let (Batch { items, lines, .. }, start) = (&mut self.batch, text.as_ptr().addr() - body.as_ptr().addr());
         let line = Line { bytes: start as u32..(start + text.len()) as u32, items_end: items.len() as u32, has_rest };
         let before_last = lines.len().checked_sub(2).map_or(0, |no| lines[no].items_end);
         // Nothing else bounds how many lines have no items.
@@ -154,15 +199,18 @@ impl Writer<'_> {
             Some(last) => (last.bytes.end, last.has_rest) = (line.bytes.end, last.has_rest || has_rest),
             None => lines.push(line),
         }
-        Ok(())
     }
 
-    fn read(&mut self, line: &ParsedLine) -> Result<(), BadBody> {
-        (self.time, self.dating) = match line.timestamp.map(|stamp| (stamp, self.precision.better_for(stamp))) {
+    fn note_timestamp(&mut self, stamp: Option<i64>) {
+        (self.time, self.dating) = match stamp.map(|stamp| (stamp, self.precision.better_for(stamp))) {
             None => (Ok(self.now), Dating::OnArrival),
             Some((stamp, None)) => (Ok(self.precision.to_millis(stamp)), Dating::Stated),
             Some((_, Some(unit))) => (Err(Flaw::Precision(unit)), Dating::Stated),
         };
+    }
+
+    fn read(&mut self, line: &ParsedLine) -> Result<(), BadBody> {
+        self.note_timestamp(line.timestamp);
         if self.read_by_tags(line)? {
             return Ok(());
         }

@@ -5,6 +5,7 @@
 
 mod decimal;
 mod json;
+mod known;
 mod lines;
 mod mapped;
 mod precision;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 
 pub use decimal::Thousandths;
 pub use json::{json, json_with_optional_times};
+pub use known::KnownLines;
 pub(crate) use lines::unmarked_lines;
 pub use lines::{line_protocol, origin_of};
 pub use mapped::mapped;

@@ -1,8 +1,8 @@
 //! What a reading came as: a series of line protocol, or a device. By that the depot later keeps two series from counting as one sensor.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use influxdb_line_protocol::ParsedLine;
 
 use super::lines::VALUE;
@@ -38,7 +38,10 @@ impl SeriesKey {
         let (mut sorted, mut tags) = (Vec::from_iter(tags), String::new());
         sorted.sort_unstable();
         for (key, value) in sorted {
-            tags.extend(escaped(key, IN_KEYS).chain(['=']).chain(escaped(value, IN_KEYS)).chain(['\n']));
+            for (text, end) in [(key, '='), (value, '\n')] {
+                push_escaped(&mut tags, text, IN_KEYS);
+                tags.push(end);
+            }
         }
         SeriesKey { measurement: measurement.to_owned(), tags }
     }
@@ -58,6 +61,11 @@ const IN_KEYS: &str = "\\, =";
 
 fn escaped<'a>(text: &'a str, special: &'a str) -> impl Iterator<Item = char> + 'a {
     text.chars().flat_map(|character| special.contains(character).then_some('\\').into_iter().chain([character]))
+}
+
+fn push_escaped(line: &mut String, text: &str, special: &str) {
+    let is_plain = text.bytes().all(|byte| !matches!(byte, b'\\' | b',' | b' ' | b'='));
+    if is_plain { line.push_str(text) } else { line.extend(escaped(text, special)) }
 }
 
 impl Series {
@@ -118,8 +126,20 @@ impl Origin {
 
     /// A line of its series, which is read as this one was for as long as the fleet and its mappings stay as they are.
     pub fn line(&self) -> String {
-        self.device()
-            .map_or_else(|| line_of(&self.series.key, &self.series.field) + &self.context, |id| [DEVICE, id].concat())
+        let mut line = String::new();
+        self.write_line(&mut line);
+        line
+    }
+
+    pub(crate) fn write_line(&self, line: &mut String) {
+        line.clear();
+        match self.device() {
+            Some(id) => line.extend([DEVICE, id]),
+            None => {
+                write_series(line, &self.series.key, &self.series.field);
+                line.push_str(&self.context);
+            }
+        }
     }
 
     pub(super) fn is_too_long(&self) -> bool {
@@ -136,10 +156,17 @@ impl Origin {
 }
 
 pub fn line_of(key: &SeriesKey, field: &str) -> String {
-    let mut line = String::from_iter(escaped(&key.measurement, IN_MEASUREMENTS));
-    line.extend(key.tags.lines().flat_map(|tag| [",", tag]));
-    line.extend([' '].into_iter().chain(escaped(field, IN_KEYS)));
-    line + "=0"
+    let mut line = String::new();
+    write_series(&mut line, key, field);
+    line
+}
+
+fn write_series(line: &mut String, key: &SeriesKey, field: &str) {
+    push_escaped(line, &key.measurement, IN_MEASUREMENTS);
+    key.tags.lines().for_each(|tag| line.extend([",", tag]));
+    line.push(' ');
+    push_escaped(line, field, IN_KEYS);
+    line.push_str("=0");
 }
 
 impl super::Batch {
@@ -182,6 +209,16 @@ impl Origins {
             self.numbers.insert(origin, number);
             number
         })
+    }
+
+    /// For one that another batch has had.
+    pub fn add(&mut self, origin: Arc<Origin>) -> u32 {
+        self.list.push(origin);
+        self.list.len() as u32 - 1
+    }
+
+    pub fn get(&self, number: u32) -> &Arc<Origin> {
+        &self.list[number as usize]
     }
 
     pub fn into_list(self) -> Vec<Arc<Origin>> {

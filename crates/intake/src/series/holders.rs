@@ -1,6 +1,6 @@
 //! Which series has each sensor. That goes on disk before its reading is logged, and then [to the roots](super::sharing).
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -32,7 +32,7 @@ pub struct Held {
 
 pub struct Holders {
     file: SideFile,
-    by_sensor: HashMap<String, Held>,
+    by_sensor: foldhash::HashMap<String, Held>,
     /// A restore id, and the sensors whose claims those roots may lack.
     untold: (Option<u64>, BTreeSet<String>),
 }
@@ -40,7 +40,7 @@ pub struct Holders {
 impl Holders {
     pub fn open(files: &Arc<dyn Files>) -> io::Result<Holders> {
         let held = |(name, untagged)| (name, Held { untagged, ..Held::default() });
-        let mut by_sensor = HashMap::from_iter(untagged::read(files)?.into_iter().map(held));
+        let mut by_sensor = foldhash::HashMap::from_iter(untagged::read(files)?.into_iter().map(held));
         let file = SideFile::open(files, "series", |(name, it)| _ = by_sensor.insert(name, it))?;
         Ok(Holders { file, by_sensor, untold: Default::default() })
     }

@@ -54,7 +54,7 @@ enum Verdict {
 
 /// What a depot that has had no lines yet would refuse of a batch, by index. It takes out what is unused.
 pub fn sort_as_if_new(batch: &mut Batch, vocabulary: &Vocabulary, is_valid: impl Fn(Incoming) -> bool) -> Refused {
-    let Sorting { refused, unused, mut extras, .. } = sort(batch.tagged(), &HashMap::new(), vocabulary, is_valid).0;
+    let Sorting { refused, unused, mut extras, .. } = sort(batch.tagged(), &Default::default(), vocabulary, is_valid).0;
     batch.remove(&unused);
     batch.extras.append(&mut extras);
     refused.into_iter().map(|(index, why)| (index - unused.partition_point(|&it| it < index), why)).collect()
@@ -63,17 +63,18 @@ pub fn sort_as_if_new(batch: &mut Batch, vocabulary: &Vocabulary, is_valid: impl
 /// Also returns each sensor that there is news of. A reading gives its series the sensor only if it `is_valid` for that sensor.
 fn sort<'a>(
     tagged: impl Iterator<Item = (usize, Incoming<'a>, &'a Origin)> + Clone,
-    known: &HashMap<String, Held>,
+    known: &foldhash::HashMap<String, Held>,
     vocabulary: &Vocabulary,
     is_valid: impl Fn(Incoming) -> bool,
 ) -> (Sorting, Vec<(String, Held)>) {
     let (mut refused, mut updated, free) = (Refused::new(), HashMap::<&str, Held>::new(), Held::default());
-    let (mut unused, mut names) = (Vec::new(), Batch::default());
+    let (mut unused, mut names, mut line) = (Vec::new(), Batch::default(), String::new());
     // The surest come first, wherever they stand in the batch.
     let named = |naming| tagged.clone().filter(move |it| it.2.naming == naming);
     for (index, reading, origin) in [Naming::Chosen, Naming::Plain, Naming::Beside].into_iter().flat_map(named) {
-        let (sensor, line) = (reading.sensor, origin.line());
-        let held = updated.get(sensor).or(known.get(sensor)).unwrap_or(&free);
+        let sensor = reading.sensor;
+        origin.write_line(&mut line);
+        let held = updated.get(sensor).or_else(|| known.get(sensor)).unwrap_or(&free);
         if let Some(why) = refusal_of_device(sensor, origin, held, vocabulary) {
             refused.insert(index, why);
             continue;
@@ -84,6 +85,7 @@ fn sort<'a>(
         {
             continue;
         }
+        let line = line.clone();
         match judge(sensor, origin, held, vocabulary) {
             Verdict::Takes if is_valid(reading) => {
                 let turn = held.claim.as_ref().map_or(0, |claim| claim.turn.saturating_add(1));
