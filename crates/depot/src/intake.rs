@@ -2,9 +2,9 @@
 //!
 //! A batch is sorted by time, [judged](super::judging) a reading at a time, and logged in one write.
 
-use std::collections::HashMap;
 use std::io;
 
+use foldhash::{HashMap, HashMapExt};
 use tiertrack_protocol::rejections::{Reason, Reasons, Rejections};
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_protocol::{LogId, Now};

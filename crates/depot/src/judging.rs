@@ -4,9 +4,10 @@
 //! searched for. If it is absent it is **late**, and is logged with its neighbours in time. If a gap of the log may have it, it is
 //! pending, and nothing is guessed.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::io;
 
+use foldhash::{HashMap, HashMapExt};
 use tiertrack_protocol::rejections::{Reason, TOO_WIDE};
 use tiertrack_protocol::{END_OF_TIME, Now, YEAR_2000};
 use tiertrack_query::{Doubt, Found, Gap, Log, MAX_VALUE, Millis, Reading, Record, SensorNo, Stamp, Time, gap_in};
@@ -34,6 +35,9 @@ pub(super) struct Judge<'a, L> {
     depot: &'a Depot<L>,
     now: Now,
     origin: Origin,
+    /// See [`Depot::can_judge_to`] and [`Depot::takes_readings_to`].
+    can_judge_to: Time,
+    takes_readings_to: Time,
     spread: Spread<'a>,
     /// By name, the last that the batch has added.
     added: HashMap<&'a str, Added>,
@@ -90,7 +94,18 @@ fn rejected(reason: Reason, why: impl Into<String>) -> Verdict {
 impl<'a, L: Log> Judge<'a, L> {
     pub fn new(depot: &'a Depot<L>, now: Now, origin: Origin) -> Self {
         let spread = Spread::new(&depot.numbering.layout);
-        Judge { depot, now, origin, spread, added: HashMap::new(), late: HashMap::new(), draft: Draft::default() }
+        let (can_judge_to, takes_readings_to) = (depot.can_judge_to(now), depot.takes_readings_to(now));
+        Judge {
+            depot,
+            now,
+            origin,
+            can_judge_to,
+            takes_readings_to,
+            spread,
+            added: HashMap::new(),
+            late: HashMap::new(),
+            draft: Draft::default(),
+        }
     }
 
     /// Without a `number`, it goes under its sensor's present one.
@@ -236,7 +251,7 @@ impl<'a, L: Log> Judge<'a, L> {
                 [profile.valid_min.unwrap_or(-MAX_VALUE), profile.valid_max.unwrap_or(MAX_VALUE)].map(decimal);
             let why = format!("the value is outside this sensor's valid range, {min} to {max}");
             Some(rejected(Reason::InvalidValue, why))
-        } else if time > self.depot.takes_readings_to(self.now) {
+        } else if time > self.takes_readings_to {
             Some(rejected(Reason::WrongClock, EARLY))
         } else if lacks.is_some() && time < clock.at(self.now).saturating_sub(LONGEST_KEPT.max(*retention)) {
             Some(rejected(Reason::WrongClock, "older than this depot keeps readings, so it may have counted already"))
@@ -247,7 +262,7 @@ impl<'a, L: Log> Judge<'a, L> {
 
     fn clock_doubt(&self, incoming: Incoming) -> Option<Doubt> {
         let is_unjudged = self.is_first_hand() || self.origin == Origin::Ahead;
-        let is_ahead = is_unjudged && incoming.time > self.depot.can_judge_to(self.now);
+        let is_ahead = is_unjudged && incoming.time > self.can_judge_to;
         let is_confirmed = is_ahead && self.depot.clock.doubtful(self.now).end < END_OF_TIME;
         let doubt = if is_confirmed { Doubt::Step } else { Doubt::Clock };
         (is_ahead || self.depot.awaits_roots_time(incoming, self.origin)).then_some(doubt)

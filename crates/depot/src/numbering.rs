@@ -3,10 +3,11 @@
 //! They are the catalog's, unless the log was migrated with [`LogNumbers`] of its own. The log cannot be rewritten, so each layout is then
 //! translated.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use tiertrack_protocol::Selector;
 use tiertrack_query::{Layout, LogNumbers, Relabels, Sensor, SensorNo};
 
@@ -40,7 +41,7 @@ impl Numbering {
         }
         let is_same = table.strays.is_empty() && in_log.is_sorted();
         let layout = if is_same { of_root.clone() } else { translated(of_root, table, &in_log, &at_root)?.into() };
-        let mut by_name = HashMap::<String, Vec<SensorNo>>::new();
+        let mut by_name = HashMap::<String, Vec<SensorNo>>::default();
         for (sensor, no) in layout.sensors.iter().zip(0..=SensorNo::MAX) {
             by_name.entry(sensor.name.clone()).or_default().push(no);
         }

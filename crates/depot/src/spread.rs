@@ -1,8 +1,9 @@
 //! How much one batch may add. No cursor can fall inside a batch, so all its entries and events are held by a hub and a root
 //! at once, and count in one command.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 
+use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 use tiertrack_query::{Every, Fold, Layout, Monitor, Predicate, Reading, SensorNo, Time};
 
 use tiertrack_protocol::retention::kept_for;

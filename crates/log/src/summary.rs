@@ -1,7 +1,5 @@
 //! What a segment holds, in a few hundred bytes: the index by which a search passes over it without decoding it.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Batch, Mark, SensorNo, Sought, Time};
 
@@ -52,14 +50,15 @@ impl Summary {
 
 pub struct Summariser {
     summary: Summary,
-    sensors: BTreeSet<SensorNo>,
+    /// By number, whether it has any reading.
+    sensors: Vec<bool>,
 }
 
 impl Summariser {
     pub fn after(start: &Checkpoint) -> Summariser {
         let (to, end) = (start.last_time.unwrap_or(-1), start.tip.mark);
         let summary = Summary { to, end, boot_ends: Vec::new(), sensors: Vec::new(), times: Vec::new() };
-        Summariser { summary, sensors: BTreeSet::new() }
+        Summariser { summary, sensors: Vec::new() }
     }
 
     pub fn push(&mut self, batch: &Batch) {
@@ -68,7 +67,8 @@ impl Summariser {
         boot_ends.extend((before.boot != end.boot).then_some(before));
         *to = batch.logged_at;
         for reading in batch.counted() {
-            self.sensors.insert(reading.sensor);
+            self.sensors.resize(self.sensors.len().max(usize::from(reading.sensor) + 1), false);
+            self.sensors[usize::from(reading.sensor)] = true;
             if times.last().is_none_or(|last| last.0 != reading.time) {
                 times.push((reading.time, reading.time));
             }
@@ -76,7 +76,8 @@ impl Summariser {
     }
 
     pub fn finish(self) -> Summary {
-        let sensors = cover(self.sensors.into_iter().map(|it| (it.into(), it.into())).collect(), MOST_SENSOR_SPANS);
+        let sensors = (0..).zip(self.sensors).filter(|it| it.1).map(|it| (it.0, it.0));
+        let sensors = cover(sensors.collect(), MOST_SENSOR_SPANS);
         Summary { sensors, times: cover(self.summary.times, MOST_TIME_SPANS), ..self.summary }
     }
 }
