@@ -240,11 +240,14 @@ impl Budget {
         let to_come = |time| to_come(time) + self.visitors.expected(now, time, limit);
         let minutes = self.minute.stretches(now).map(|(length, bytes)| bytes + to_come(until - length));
         let debts: u64 = self.accounts.values().map(|account| limit.kept_for_dials(account.dial_debt)).sum();
-        // Restored roots never heard of the dials that found no root, and each hub acknowledges a sync and the catalog's history.
-        // That is kept out of the minute, or hubs would hand it on, and it would add up over a run of restores.
+        (limit.usable() + debts).saturating_sub(self.uncounted(now, limit) + minutes.max().unwrap_or(0))
+    }
+
+    /// Restored roots never heard of the dials that found no root, and each hub acknowledges a sync and the catalog's history.
+    /// That is kept out of the minute, or hubs would hand it on, and it would add up over a run of restores.
+    fn uncounted(&self, now: Mono, limit: Limit) -> u64 {
         let dials = || limit.hubs * limit.kept_for_dials(HANDSHAKE_BYTES) + self.visitors.one_round(limit);
-        let uncounted = if self.follows_a_restore(now) { dials() } else { 0 };
-        (limit.usable() + debts).saturating_sub(uncounted + minutes.max().unwrap_or(0))
+        if self.follows_a_restore(now) { dials() } else { 0 }
     }
 
     fn follows_a_restore(&self, now: Mono) -> bool {

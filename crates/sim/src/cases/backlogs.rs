@@ -392,25 +392,28 @@ fn restored_after_history(windows: i64, pause: Millis) -> World {
     world
 }
 
-fn bring_back_a_backlog(windows: i64, pause: Millis) {
+/// Returns the most that a minute had of the limit, in percent.
+fn bring_back_a_backlog(windows: i64, pause: Millis) -> f64 {
     let (mut world, mut most) = (restored_after_history(windows, pause), 0.0_f64);
     deliver(&mut world, 1, 4 * windows as u64, |world, second| {
         most = if (10..50).contains(&second) { most.max(world.ingress.percent(world.now)) } else { most };
     });
-    // The known issue reaches 82%. More than that is another fault.
-    assert!(most < 82.0, "the limit is in use");
-    assert!(most < 78.0, "{most}% with {windows} windows");
+    most
 }
 
 #[test]
 fn a_backlog_that_a_restore_brings_back_is_not_sent_out_of_the_minute_before_the_restore() {
-    bring_back_a_backlog(2000, 70_000);
+    let most = bring_back_a_backlog(2000, 70_000);
+    assert!(most < 78.0, "{most}%");
 }
 
 #[test]
-#[should_panic(expected = "% with ")]
+#[should_panic(expected = "% of a minute")]
 fn known_issue_a_restore_just_after_a_backlog_takes_a_minute_past_78_percent() {
-    (500..700).step_by(20).for_each(|windows| bring_back_a_backlog(windows, 0));
+    let most = (500..700).step_by(20).map(|windows| bring_back_a_backlog(windows, 0)).fold(0.0, f64::max);
+    // The known issue stays under 80%. More than that is another fault.
+    assert!(most < 80.0, "the limit is in use: {most}%");
+    assert!(most < 78.0, "{most}% of a minute");
 }
 
 /// The backlog had a right to half of the limit, and the restore then wants more than the rest.

@@ -1,7 +1,8 @@
 //! The bytes for work that can wait: backlogs, and history that is owed.
 //!
 //! A pool fills at the rate that all other traffic leaves under [`SPARE_PERCENT`] of the limit, and never more slowly than
-//! [`LEAST_PERCENT`]. Hubs that have such work ask for it a piece at a time, and each gets as many bytes as any other that is asking.
+//! [`LEAST_PERCENT`] but in the minute after a restore. Hubs that have such work ask for it a piece at a time, and each gets as many bytes as
+//! any other that is asking.
 
 use std::collections::BTreeMap;
 
@@ -69,11 +70,13 @@ impl Budget {
             let others = self.sent_within(now, window).saturating_sub(self.bulk.granted.within(now, window, Counted));
             1000 * limit.part(SPARE_PERCENT, window).saturating_sub(others) / window.as_millis() as u64
         };
-        let headroom = limit.part(SPARE_PERCENT, MINUTE).saturating_sub(self.sent_within(now, MINUTE));
+        let sent = self.sent_within(now, MINUTE) + self.uncounted(now, limit);
+        let headroom = limit.part(SPARE_PERCENT, MINUTE).saturating_sub(sent);
         // A minute that is nearly empty has room for whatever burst it holds.
         let shortest = if self.is_nearly_empty(now, limit) { MINUTE } else { SHORT_WINDOW };
-        let rate =
-            free_rate(MINUTE).min(free_rate(shortest)).min(headroom).max(limit.bytes_per_s * LEAST_PERCENT / 100);
+        // The minute before a restore may have been mostly bulk, and hubs do not say. The restore needs what is left.
+        let least = if self.follows_a_restore(now) { 0 } else { limit.bytes_per_s * LEAST_PERCENT / 100 };
+        let rate = free_rate(MINUTE).min(free_rate(shortest)).min(headroom).max(least);
         self.bulk.rate = rate;
         let most = (headroom / 2).max(over(limit.beat, rate));
         let is_unused = self.bulk.pool >= 0 && self.bulk.granted.within(now, MINUTE, Counted) == 0;
