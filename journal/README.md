@@ -45,6 +45,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Harsh chaos asks for half as much again as the limit](harsh-chaos.md)
 - [Rations, and a surplus](rations.md)
 - [One spacing for all hubs, and a share for bulk work](spacing.md)
+- [A hub compresses what it sends its watchers](what-watchers-are-sent.md)
 
 **Queries**
 - [The root compiles queries](who-compiles.md)

@@ -5,6 +5,7 @@ use serde::de::DeserializeOwned;
 use tiertrack_mutation::{Choices, garble, mutate, seeds};
 use tiertrack_protocol::{Conn, Effect, Event, Now, Peer, Route};
 use tiertrack_query::{Batch, Doubt, Mark, Reading, Record, Stretch, Time};
+use tiertrack_records::Packet;
 use tiertrack_records::fetch::{Answer, Ask, End, Filter, Totals};
 use tiertrack_store::{Limits, MemoryDisk, Query, Store, Write};
 
@@ -36,13 +37,14 @@ fn totals() -> Totals {
     Totals { time: TIME + 1000, mark: stretch(1).end(), bytes: postcard::to_stdvec(&SECRET).unwrap() }
 }
 
-fn pushes(depot: &str) -> [Push; 5] {
+fn pushes(depot: &str) -> [Push; 6] {
     [
         Push::Records { id: 1, depot: depot.into(), stretches: vec![stretch(1), stretch(2)] },
         Push::Totals { id: 2, depot: depot.into(), totals: totals() },
         Push::Tip { depot: depot.into(), tip: Tip { mark: stretch(4).end(), time: TIME + 4000 } },
         Push::Supplied(TIME + 3000),
         Push::Records { id: 3, depot: depot.into(), stretches: vec![stretch(3)] },
+        Push::Packed { id: 4, depot: depot.into(), is_signer_known: false, packet: Packet::of(&[stretch(3)]).unwrap() },
     ]
 }
 

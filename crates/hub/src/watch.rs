@@ -92,6 +92,14 @@ impl Partial {
     }
 }
 
+#[cfg(test)]
+pub(crate) fn read_push(frame: &[u8]) -> Push {
+    match postcard::from_bytes_cobs(&mut frame.to_vec()) {
+        Ok(Message::Copy(push)) => push,
+        _ => panic!("it is no push"),
+    }
+}
+
 struct Watcher {
     /// Of its certificate.
     serial: u64,

@@ -6,6 +6,7 @@
 
 pub mod fetch;
 mod model;
+mod packet;
 pub mod proof;
 mod stamps;
 
@@ -14,6 +15,7 @@ use tiertrack_range::RangeCoder;
 use tiertrack_range::adaptive::{Integers, Odds};
 
 use self::model::Model;
+pub use self::packet::Packet;
 use self::proof::ProofCoder;
 use self::stamps::StampCoder;
 

@@ -2,13 +2,14 @@
 //!
 //! Durability is an input: the hub makes [`Request`]s of its store, and hears the [`Reply`]s later. `reports` holds a depot's
 //! report until its records are on disks, and `session` works out `copied_to` and what to ask the depot for. `watchers` passes
-//! records on to the hubs that watch this one, and `watched` is the other end of that. `totals` gets what spares a rebuild most of the log.
+//! records on to the hubs that watch this one, and `watched` is the other end of that. `packing` makes those pushes small. `totals` gets what spares a rebuild most of the log.
 //!
 //! No answer depends on any of it. A disk that fails or hangs makes no report miss its beat, `copied_to` then trails
 //! unless a watcher has the records, and the root is told why. Nothing here looks at more depots than the event concerns.
 
 mod authorship;
 mod health;
+mod packing;
 mod reports;
 mod session;
 mod totals;

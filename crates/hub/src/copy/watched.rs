@@ -10,11 +10,12 @@ use tiertrack_query::{Extract, Mark, Stretch, Time};
 use tiertrack_records::fetch::TotalsPart;
 use tiertrack_store::{Query, Request, RequestId, Trace, Write};
 
+use super::packing::Signers;
 use super::watchers::Tip;
 use super::{Purpose, Push, SEED};
 use crate::Hub;
 
-const MOST_DEPOTS: usize = 2 * crate::depots::MOST_LINKS;
+pub(super) const MOST_DEPOTS: usize = 2 * crate::depots::MOST_LINKS;
 /// A watched hub may never push again to show that the store works, so it is tried this long after it has failed.
 const RESUME_AFTER: Duration = Duration::from_secs(20);
 
@@ -47,6 +48,7 @@ pub(super) struct Watched {
     wants: VecDeque<Want>,
     /// When the store last failed, unless it has worked since. There is no use in asking just then.
     failed_at: Option<Mono>,
+    signers: Signers,
 }
 
 impl Hub {
@@ -54,13 +56,19 @@ impl Hub {
         let forged = match &push {
             Push::Totals { id, depot, totals } => (!self.authorship(depot).has_saved(totals)).then_some(*id),
             Push::Records { id, depot, stretches } => (!self.authorship(depot).has_made(stretches)).then_some(*id),
-            Push::Tip { .. } | Push::Supplied(_) => None,
+            Push::Tip { .. } | Push::Supplied(_) | Push::Packed { .. } => None,
         };
         if let Some(id) = forged {
             return self.out.send(conn, Ack::Kept { id, is_kept: false }.frame());
         }
         let watched = self.copy.watched.entry(conn).or_default();
         match push {
+            Push::Packed { id, depot, is_signer_known, packet } => {
+                return match watched.signers.unpack(&depot, is_signer_known, &packet) {
+                    Some(stretches) => self.hear_push(conn, hub, Push::Records { id, depot, stretches }),
+                    None => self.out.send(conn, Ack::Kept { id, is_kept: false }.frame()),
+                };
+            }
             Push::Tip { depot, tip } => watched.note_tip(depot, tip, false),
             Push::Supplied(to) => {
                 watched.wants.front_mut().into_iter().for_each(|want| want.after = want.after.max(to));

@@ -9,14 +9,16 @@ use serde::{Deserialize, Serialize};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Conn, Cursor};
 use tiertrack_query::{Mark, Stretch, Time};
+use tiertrack_records::Packet;
 use tiertrack_records::fetch::Totals;
 use tiertrack_records::proof::join_proofs;
 use tiertrack_store::{Query, Request, RequestId, Trace};
 
+use super::packing::{Frames, Signers};
 use super::{Ack, COPY_WAIT, LONGEST_WRITE, Purpose, Want};
 use crate::Hub;
 
-/// A watcher that has yet to answer for so many bytes is pushed only what `copied_to` waits for. The largest hub sends 400 kB a second.
+/// A watcher that has yet to answer for so many bytes is pushed only what `copied_to` waits for. That is half a minute at the largest hub.
 const WINDOW: usize = 4 << 20;
 /// And then nothing at all. It is what 3,000 depots with backlogs can have on the way at once.
 const MOST_UNANSWERED: usize = 48 << 20;
@@ -40,6 +42,8 @@ pub(crate) enum Push {
     Tip { depot: String, tip: Tip },
     /// Ends the answer to a [`Want`]: all that this hub has of it has been pushed, up to this log time.
     Supplied(Time),
+    /// [`Push::Records`], [packed](super::packing).
+    Packed { id: RequestId, depot: String, is_signer_known: bool, packet: Packet },
 }
 
 #[derive(Default)]
@@ -54,6 +58,7 @@ pub(super) struct Watcher {
     /// What it has asked for, until there is room to answer, and whether an answer is being read.
     want: Option<Want>,
     is_supplied: bool,
+    signers: Signers,
 }
 
 impl Hub {
@@ -127,16 +132,16 @@ impl Hub {
         depot: &str,
         stretches: &[Stretch],
     ) -> Vec<(Option<Conn>, bool)> {
-        let (mut frame, mut awaited) = (None, Vec::new());
+        let (mut frames, mut awaited) = (Frames::new(id, depot, stretches), Vec::new());
         for (&conn, watcher) in &mut self.copy.watchers {
             if watcher.bytes >= if self.clock < watcher.hung_at() { MOST_UNANSWERED } else { WINDOW } {
                 watcher.missed.insert(depot.to_owned());
                 continue;
             }
             let is_prompt = watcher.unanswered.values().next().is_none_or(|oldest| self.clock - oldest.0 < COPY_WAIT);
-            let frame = frame.get_or_insert_with(|| frame_of(id, depot, stretches.to_vec()));
+            let frame = frames.for_link(&mut watcher.signers);
             watcher.note_push(id, self.clock, frame.len());
-            self.out.send(conn, frame.clone());
+            self.out.send(conn, frame);
             awaited.push((Some(conn), is_prompt));
         }
         awaited
@@ -162,6 +167,10 @@ impl Hub {
             Ack::Kept { id, is_kept } => {
                 let Some((_, bytes)) = watcher.unanswered.remove(&id) else { return };
                 watcher.bytes -= bytes;
+                if !is_kept {
+                    // It may lack a certificate that it was thought to have.
+                    watcher.signers = Signers::default();
+                }
                 self.hear_kept(id, Some(conn), is_kept);
             }
         }
@@ -192,7 +201,8 @@ impl Hub {
         for piece in stretches.into_iter().flat_map(|stretch| tiertrack_store::split(stretch, 2 * SUPPLY)) {
             let id = self.copy.next_id();
             let Some(watcher) = self.copy.watchers.get_mut(&conn) else { return };
-            let frame = frame_of(id, depot, vec![Stretch { batches: join_proofs(piece.batches), ..piece }]);
+            let stretches = vec![Stretch { batches: join_proofs(piece.batches), ..piece }];
+            let frame = Push::Records { id, depot: depot.to_owned(), stretches }.frame();
             watcher.note_push(id, self.clock, frame.len());
             self.out.send(conn, frame);
         }
@@ -212,8 +222,4 @@ impl Watcher {
         self.unanswered.insert(id, (clock, bytes));
         self.bytes += bytes;
     }
-}
-
-fn frame_of(id: RequestId, depot: &str, stretches: Vec<Stretch>) -> Vec<u8> {
-    Push::Records { id, depot: depot.to_owned(), stretches }.frame()
 }
