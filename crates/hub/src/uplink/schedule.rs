@@ -154,10 +154,6 @@ impl Hub {
             self.schedule.passed = if is_routine { beat } else { self.schedule.passed };
             return next;
         }
-        self.tell_of_rivals();
-        if !self.uplink.is_free() {
-            return next;
-        }
         let next = next.min(self.give_up_on_outrunners());
         // One that cannot be taken back is not waited for long either. The root then recalls them all.
         let is_awaited = |depot, member: &Member| {
@@ -167,6 +163,13 @@ impl Hub {
         };
         let has_configs = self.members.iter().all(|(&depot, it)| it.has_latest_config() && !is_awaited(depot, it));
         let is_ready = self.stream.is_some() && has_configs && self.uplink.root_clock().is_some();
+        // While a crowd returns, the list changes between any two tries at a report.
+        if is_ready || (is_routine && self.schedule.spoke < beat) {
+            self.tell_of_rivals();
+        }
+        if !self.uplink.is_free() {
+            return next;
+        }
         if is_ready {
             let beats = if is_routine { beat - self.schedule.reported } else { 0 };
             if let Some(report) = self.compose(beats.try_into().unwrap_or(u32::MAX)) {
