@@ -90,6 +90,7 @@ impl Workload {
             model: self.models[depot].clone(),
             rng: self.plan.dice(Dice::Silence, depot),
             silent_until: vec![0; self.fleet.depots[depot].sensors.len()],
+            first_second: 0,
             second: 0,
         }
     }
@@ -106,14 +107,21 @@ pub struct Trace<'a> {
     model: DepotTrace,
     rng: ChaCha8Rng,
     silent_until: Vec<u32>,
+    first_second: u32,
     second: u32,
 }
 
 impl Trace<'_> {
+    /// For a depot that is first switched on in this second. Its values are not those that it would have come to by then.
+    #[must_use]
+    pub fn starting_at(self, second: u32) -> Self {
+        Trace { first_second: second, second, ..self }
+    }
+
     /// Going back costs a replay from the start.
     pub fn readings(&mut self, seconds: Range<u32>) -> Vec<Reading> {
         if seconds.start < self.second {
-            *self = self.workload.trace(self.depot);
+            *self = self.workload.trace(self.depot).starting_at(self.first_second);
         }
         let mut readings = Vec::new();
         while self.second < seconds.end {
@@ -145,7 +153,7 @@ impl Trace<'_> {
         }
         let time = self.workload.time_of(self.depot, self.second);
         if self.workload.kind == generate::Workload::National {
-            let first = if self.second == 0 { self.model.last_before(time) } else { Vec::new() };
+            let first = if self.second == self.first_second { self.model.last_before(time) } else { Vec::new() };
             let samples = first.into_iter().chain(self.model.step(time));
             let heard = samples.filter(|it| self.second >= self.silent_until[it.place]);
             let sensors = &fleet.depots[self.depot].sensors;

@@ -1,6 +1,6 @@
 //! The figures of a rehearsal: what was throttled and stale, and what the bytes were spent on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::json;
 use tiertrack_check::faults::Faults;
@@ -12,9 +12,9 @@ use tiertrack_root::{Command, LinkEvent, State};
 
 use super::control_room::ControlRoom;
 use super::node::START;
+use super::recovery::{History, LongOutage};
 use super::{incidents, recovery};
 use crate::bench::excursions::FAILED_FROM;
-use crate::bench::plan::Variant;
 use crate::bench::workload::Workload;
 
 /// A root's daemon waits so long for an excursion that it has been told of, before it raises the alarm `unlisted`.
@@ -33,12 +33,18 @@ pub(super) struct Sighting {
     pub is_stale: bool,
     pub age: Millis,
     pub owes: bool,
+    pub owes_runs: bool,
 }
 
 pub struct Tally<'a> {
     fleet: &'a Fleet,
     is_traced: bool,
-    /// The total at each second.
+    counted_from: Millis,
+    outage: Option<(LongOutage, History)>,
+    /// The depots of that outage which have yet to be seen owing nothing, and when the last was.
+    unsettled: BTreeSet<usize>,
+    pub settled_at: Option<Millis>,
+    /// The total at each second since `counted_from`.
     ingress: Vec<i64>,
     sightings: Vec<Sighting>,
     /// The spacing of reports at each second in which the roots answered.
@@ -52,13 +58,32 @@ pub struct Tally<'a> {
 }
 
 impl<'a> Tally<'a> {
-    pub fn new(fleet: &'a Fleet, is_traced: bool) -> Self {
+    pub(super) fn new(fleet: &'a Fleet, is_traced: bool, counted_from: Millis, outage: Option<LongOutage>) -> Self {
         let (sightings, spacings, costs, first_listings, first_alerts) = Default::default();
-        Tally { fleet, is_traced, ingress: vec![0], sightings, spacings, costs, first_listings, first_alerts }
+        let (unsettled, settled_at) = (outage.iter().flat_map(|it| it.away.clone()).collect(), None);
+        let outage = outage.map(|it| (it, History::default()));
+        Tally {
+            fleet,
+            is_traced,
+            counted_from,
+            outage,
+            unsettled,
+            settled_at,
+            ingress: vec![0],
+            sightings,
+            spacings,
+            costs,
+            first_listings,
+            first_alerts,
+        }
     }
 
     /// Call after every step.
     pub fn note(&mut self, at: Millis, room: &mut ControlRoom, ingress: i64) {
+        if at <= self.counted_from {
+            self.ingress[0] = ingress;
+            return room.commands.clear();
+        }
         room.commands.drain(..).for_each(|(at, command)| self.charge(at, &command));
         if at % 1000 != 0 {
             return;
@@ -71,7 +96,8 @@ impl<'a> Tally<'a> {
                 ingress - self.ingress[self.ingress.len().saturating_sub(61)],
                 answers.sources.iter().filter(|it| it.stale),
             );
-            println!("{at} minute {minute}, stale {}, throttled {:?}", stale.count(), answers.throttled);
+            let owing = answers.sources.iter().filter(|it| it.owed.is_some()).count();
+            println!("{at} minute {minute}, stale {}, owing {owing}, throttled {:?}", stale.count(), answers.throttled);
         }
         for source in &answers.sources {
             let Some(depot) = self.fleet.depot(&source.depot) else { continue };
@@ -79,6 +105,10 @@ impl<'a> Tally<'a> {
             let is_waived = answers.throttled.iter().any(|hub| source.hub == hub || hub == home);
             let age = START + at - source.covered_to.unwrap_or(START);
             let hub = self.fleet.hubs.iter().position(|hub| source.hub == hub);
+            let is_back = self.outage.as_ref().is_some_and(|it| at - age >= it.0.during.end);
+            if is_back && source.owed.is_none() && self.unsettled.remove(&depot) && self.unsettled.is_empty() {
+                self.settled_at = Some(at);
+            }
             self.sightings.push(Sighting {
                 at,
                 depot,
@@ -87,6 +117,7 @@ impl<'a> Tally<'a> {
                 is_stale: source.stale,
                 age,
                 owes: source.owed.is_some(),
+                owes_runs: room.state.cursor(depot as DepotId).debt.runs(0).next().is_some(),
             });
         }
     }
@@ -96,6 +127,9 @@ impl<'a> Tally<'a> {
         let text = match &event.event {
             LinkEvent::Heard { message: HubToRoot::Report(report), .. } => {
                 report.members.iter().for_each(|member| self.time_alerts(at, member));
+                if let Some((outage, history)) = self.outage.as_mut().filter(|it| at >= it.0.during.end) {
+                    history.note(outage, event.hub, report);
+                }
                 describe(report)
             }
             LinkEvent::Heard { message: message @ HubToRoot::Unlisted(depots), .. } => {
@@ -164,7 +198,7 @@ impl<'a> Tally<'a> {
             "waived_steady_fraction": fraction(STEADY_FROM, |it| it.is_waived),
             "recovery_p50_ms": recoveries.get(recoveries.len() / 2).map(|it| it.took),
             "recovery_p99_ms": p99(recoveries.iter().map(|it| it.took).collect()),
-            "ingress_mean": round(self.ingress[seconds] as f64 / limit / seconds as f64),
+            "ingress_mean": round((self.ingress[seconds] - self.ingress[0]) as f64 / limit / seconds as f64),
             "ingress_worst_60s": round(worst_minute as f64 / limit / 60.0),
             "waived_fraction": fraction(0, |it| it.is_waived),
             "stale_fraction": fraction(0, |it| it.is_stale),
@@ -172,8 +206,10 @@ impl<'a> Tally<'a> {
             "first_alert_p99_ms": delay(&self.first_alerts),
             "first_listing_p99_ms": delay(&self.first_listings),
         });
-        if workload.plan.variant == Some(Variant::Long) {
-            for (name, value) in recovery::figures((workload, state.catalog()), faults, &self.sightings) {
+        if let Some((outage, history)) = &self.outage {
+            for (name, value) in
+                recovery::figures((workload, state.catalog()), faults, &self.sightings, (outage, history))
+            {
                 figures[name] = value;
             }
         }
@@ -195,7 +231,7 @@ fn describe(report: &HubReport) -> String {
         changes.len(),
         total(|it| it.per_depot.len()),
         entries.len(),
-        total(|it| it.excursions.len()),
+        total(|it| it.excursions.len()) + report.excursions.len(),
         total(|it| it.silent.len()),
         parked.len()
     )
