@@ -323,7 +323,8 @@ These are records and not decisions. They include the runs that failed, and "now
 - [The benchmarks of release 0.1.0](runs/release-0.1.0/README.md)
 - [The benchmarks of release 0.2.0](runs/release-0.2.0.md)
 - [The benchmarks as release 0.3.0 gave them](runs/release-0.3.0.md)
-- [The benchmarks of release 0.4.0](runs/release-0.4.0.md)
+- [The benchmarks of release 0.4.0](runs/release-0.4.0.md), and [the figures that it gave](runs/release-0.4.0-figures.md)
+- [The benchmarks of release 0.6.0](runs/release-0.6.0.md)
 - [Runs that checked every promise from outside](runs/promises.md)
 - [Two hours of unceasing faults](runs/two-hours.md)
 - [On many machines](runs/many-machines.md)

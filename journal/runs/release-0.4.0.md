@@ -1,6 +1,6 @@
 # The benchmarks of release 0.4.0
 
-These are the runs at Coldway's size behind [BENCHMARKS.md](../../BENCHMARKS.md). Each is `tiertrack-lab bench RUN --hubs 40 --cellular`, in a release build, by that commit's own lab, with its data in memory.
+These are the runs at Coldway's size behind [its figures](release-0.4.0-figures.md). Each is `tiertrack-lab bench RUN --hubs 40 --cellular`, in a release build, by that commit's own lab, with its data in memory.
 `calm` had `--seconds 75`, failures 65, and `country` 80 with a cut of 40. So *steady* covers only 35 to 50 s. Cells have seeds 4101, 4102 and 4103. None of these 33 runs had a violation, or waived anything.
 
 ## Against release 0.3.0, in turn

@@ -173,7 +173,7 @@ At 0cd2ce0, 50,000 new seeds had 40 stale depots and 7 that never went home. We 
 | 20016098, 20018242 | A beat of 3 s, with a run of lost packets or a pause just before a report | No slack is left at that setting |
 
 The rate fell from 8 in 10,000 seeds to 4, and rose again when a depot was allowed to keep its place against a copy for longer while the budget is
-short. That change stopped readings from being lost, so it stays. [BENCHMARKS.md](../../BENCHMARKS.md#in-simulation) has the last sweep.
+short. That change stopped readings from being lost, so it stays. [The figures of 0.4.0](release-0.4.0-figures.md#in-simulation) have a later sweep.
 
 ## Sweeps after the fixes to 0.2.0
 

@@ -1,0 +1,70 @@
+# The benchmarks of release 0.6.0
+
+These are the runs behind [BENCHMARKS.md](../../BENCHMARKS.md) and the README's comparison. A model that wrote none of the product ran them. No run is left out.
+
+## Against the first version, in turn
+
+523ac1b and be8ba250 took turns at `benchmarks/turn`, each under its own lab, on a virtual machine of 32 cores. `calm`, `reparent` and `failover` ran side by side on 10 or 11 cores each, and then the two storms on 16 each.
+*Steady* covers only 35 to 50 s of such short runs. The cores waited for the host for 824, 65 and 18 s in the old build's turns, and 286, 91 and 23 s in the new one's. The turns took 3,900 to 5,000 core-seconds, and 6,800 to 6,900.
+No run had a violation or a slow batch. Cells have seeds 7601, 7602 and 7603.
+
+| Run | Figure | 523ac1b | be8ba250 |
+|---|---|---|---|
+| `calm` | Lag p99, ms | 2,528, 2,536, 2,533 | 2,617, 2,616, 2,624 |
+| | Steady share, % | 0.342, 0.363, 0.337 | 0.295, 0.299, 0.298 |
+| | Worst minute, % | 0.69, 0.71, 0.68 | 1.15, 1.17, 1.15 |
+| | Steady uplink, B/s | 112, 113, 111 | 145, 145, 145 |
+| | MB of a depot; a hub; the root | 13; 23; 173 to 180 | 31 to 32; 68 to 73; 194 to 197 |
+| | Their thousandths of a core | 1.0 to 1.1; 6.2 to 6.3; 104 to 107 | 2.3 to 2.4; 43 to 45; 211 to 234 |
+| `reparent` | Recovery, ms | 1,334, 1,358, 1,144 | 792, 693, 850 |
+| `failover` | Recovery, ms | 2,166, 2,058, 1,985 | 1,417, 1,297, 1,222 |
+| `storm` | Recovery, ms | 1,114, 1,197, 1,590 | 1,660, 1,611, 1,295 |
+| | Catch-up, kB | 5.9, 7.5, 6.6 | 18.2, 14.9, 13.9 |
+| `country` | Recovery, ms | 2,906, 2,311, 1,969 | 2,867, 3,664, 3,135 |
+| Twenty times | Founding, s | 35.8, 29.3, 27.7 | 11.4, 12.3, 12.1 |
+| | Every depot returns, s; moves | It has no `--outage` | 21.4, 18.8, 19.3; 386, 115, 127 |
+| | A hub dies, ms | 1,973, 677, 769 | 514, 519, 498 |
+| | Share, % | 0.92, 1.00, 1.00 | 0.52, 0.50, 0.53 |
+| | The busiest root's cores; peak MB | 2.35, 1.55, 1.58; 3,880, 3,952, 3,790 | 1.67, 1.71, 1.31; 2,542, 2,525, 2,451 |
+
+The first version is cheaper in every node, and quicker when the whole country returns. It also does less: no reading leaves its depot, and nothing is signed.
+
+## Harsh chaos
+
+The first try, of be8ba250 and seed 7601, ended at its first power cut after three minutes, since the machine lacked xfsprogs. It was never judged. The lab does not look for that program before it starts.
+
+## Beside Prometheus
+
+`tiertrack-lab federation SYSTEM --hubs 4 --workload hard`, at be8ba250, with Prometheus 2.42 and `--sparse --hold --per-query --federate-ms 10000 --scrape-ms 10000`. The two ran side by side on a busy machine.
+Calm runs had `--seconds 130` and seeds 7601 to 7603. One more had `--seconds 120 --outage hub-death --outage-seconds 120`.
+
+| | tiertrack | Prometheus |
+|---|---|---|
+| Share, % | 0.438, 0.448, 0.440 | 4.70, 4.71, 4.68 |
+| Age p99, s | 2.12, 2.06, 2.09 | 25.9, 27.5, 26.1 |
+| Uplink, B/s | 158, 156, 157 | 120, 120, 120 |
+| A hub's cores; MB | 0.024 to 0.025; 72 to 75 | 0.058 to 0.060; 105 to 106 |
+| The control room's | 0.025 to 0.026; 79 to 81 | 0.009 to 0.010; 81 to 84 |
+| Rows missing with a hub dead, of 2,433 | 0 | 205 to 210 |
+| Windows' rows that were exact after that run, of 456 | 456 | 111 |
+| ... after the calm runs, of 450 | 450 | 146 |
+
+## Beside VictoriaMetrics
+
+This is Debian 12's 1.79.5, with its defaults. Each program was sent 40 readings a second for 30 s, was killed just after its last reply, and was started again. Three runs gave the same counts. With SIGTERM, all kept all 1,200.
+
+| A depot | vmagent | vmagent, with its uplink down | VictoriaMetrics |
+|---|---|---|---|
+| 1,200 | 1,160 | 0 | 800 |
+
+A first try sent them in 6 s, and VictoriaMetrics then kept none. On 1.112.0, vmagent with its uplink down had kept 1,000, so that 0 says more about the old release than about vmagent.
+
+**The comparison of whole networks was not repeated.** It needs stream aggregation, which 1.79.5 lacks, and conda-forge has no build. At release 0.5.0, against 1.112.0 at 4 hubs, it gave these:
+
+| | tiertrack | VictoriaMetrics, in three designs |
+|---|---|---|
+| Four queries: share; age p99 | 0.19 to 0.20%; 3.0 s | 1.4 to 1.5%; 8 to 12 s |
+| Uplink, B/s | 140 | 450 to 1,170 |
+| A hub's MB; cores | 56; 0.030 | 19 to 20; 0.008 to 0.016 with vmagent alone, and 105; 0.032 with a store |
+| Extra uplink for a moved depot | 11 kB | 1.5 to 2 kB |
+| 275 queries: share; age p99 | 0.35%; 3.0 s | 19 to 20%; 12 to 13 s with rules every 2 s, and 4.3%; 28 s every 10 s |
