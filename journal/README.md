@@ -344,6 +344,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [An outside test of vouching, and of notes in the log](runs/outside-test-of-vouching-and-notes.md)
 - [The outside check learns the vault, epochs and imports](runs/outside-check-of-0.6.md)
 - [The outside check learns edits, outages, files and tokens that end](runs/outside-check-of-edits-and-outages.md)
+- [A second reading of the judges that changed for 0.6](runs/second-reading-of-judges-for-0.6.md)
 - [A second reading of the judges that came with the rebase](runs/rebase-second-reading.md)
 - [A second reading of the tests that came with quiet depots, rations and depots' own lists](runs/growth-second-reading.md)
 - [A second reading of the tests that came with release 0.4.0](runs/release-second-reading.md)
