@@ -288,6 +288,7 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 
 [A new query's past rides on ordinary reports, with a hub's depots in step](../filling-in-the-past.md)
 
+- [A new query's past counted twice, or not at all](past-twice-or-not-at-all.md)
 - [A new query's oldest windows had no rows until they were filled in](a-new-querys-oldest-windows-had-no-rows.md)
 - [A new query's past was paid for as if every window had an entry](past-paid-for-empty-windows.md)
 

@@ -49,7 +49,7 @@ enum Backing {
 impl Owed {
     pub fn new(filling: Filling, layout: &Layout, granted: Filled) -> Owed {
         let filling = Filling { is_owed: layout.first_to_fill(filling.filled).is_some(), ..filling };
-        // A session's first report must be quick, and is the first under any new query.
+        // A session's first report must be quick.
         Owed { filling, entries: Spans::new(), granted, is_ready: true, backing: Backing::None }
     }
 
@@ -114,8 +114,9 @@ impl Filler {
         let copied_from = session.cursor.time.saturating_sub(session.tuning().surely_copied().as_millis());
         let (Session { evaluator, owed, numbering, cursor, .. }, slice) = (session, self.pace.slice);
         let (layout, Filling { filled, lacks_before, .. }) = (&numbering.layout, owed.filling);
-        // A portion has all of the log, which an owed window must not.
-        if layout.first_to_fill(filled).is_some_and(|it| cursor.debt.reaches(it.born())) {
+        // A portion has all of the log, which an owed window must not. And the first report under a query has every window that the
+        // evaluator covers, so it would have a portion's twice.
+        if layout.first_to_fill(filled).is_some_and(|it| it.born() > cursor.version || cursor.debt.reaches(it.born())) {
             owed.is_ready = true;
             return Ok(());
         }

@@ -249,9 +249,11 @@ impl Log for MemoryLog {
 
     fn before(&self, reading_time: Time) -> Time {
         let first_in = |run: &Run| {
-            run.batches.get(run.batches.partition_point(|it| it.newest < reading_time)).map(|it| it.kept.logged_at)
+            // A batch's `newest` may be of a reading in a gap.
+            let mut rest = run.batches[run.batches.partition_point(|it| it.newest < reading_time)..].iter();
+            rest.find(|it| it.kept.as_written().counted().any(|it| it.time >= reading_time)).map(|it| it.kept.logged_at)
         };
-        self.runs.iter().find_map(first_in).or(self.last_time()).unwrap_or(0) - 1
+        self.runs.iter().find_map(first_in).map(|first| first - 1).or(self.last_time()).unwrap_or(-1)
     }
 
     fn nearest_kept(&self, sought: Sought) -> io::Result<Option<Logged>> {

@@ -105,13 +105,14 @@ impl FillPass {
     /// Works towards `time`, through about `aim` readings. It is [`gone`] if it needs a gap. After an error it must be dropped.
     pub fn work(&mut self, log: &dyn Log, time: Time, aim: u64) -> io::Result<()> {
         let FillPass { plan, floor, windows, due, .. } = self;
+        // It began at the first reading that is kept, so a gap may matter even if there is nothing to read.
+        let is_needed = |gap: &Gap| gap.after < time && gap.newest >= due.start && floor.admits(gap.to, gap.newest);
+        if let Some(gap) = log.gaps().into_iter().rfind(is_needed).filter(|_| !due.is_empty()) {
+            return Err(gone(gap.to));
+        }
         if due.is_empty() || self.time >= time {
             self.time = self.time.max(time);
             return Ok(());
-        }
-        let is_needed = |gap: &Gap| gap.after < time && gap.newest >= due.start && floor.admits(gap.to, gap.newest);
-        if let Some(gap) = log.gaps().into_iter().rfind(is_needed) {
-            return Err(gone(gap.to));
         }
         let (firsts, after) = (vec![due.start; plan.rhythms.len()], self.time);
         let (mut read, mut last, mut reached) = (0, after, time);

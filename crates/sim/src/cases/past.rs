@@ -1,10 +1,12 @@
 //! New queries that have a `from`. The judges check each row against its coverage all along.
 
+use std::sync::Arc;
+
 use tiertrack_protocol::answers::Row;
-use tiertrack_query::Time;
+use tiertrack_query::{Evaluator, FillPass, Filled, Floor, Log, MemoryLog, Reading, Time, is_gone};
 use tiertrack_root::Selection;
 
-use super::fixtures::{count, hushed, plan, play, put_query, read};
+use super::fixtures::{MEND, count, hushed, plan, play, put_query, read};
 use super::{HOME, after, calm};
 use crate::action::Action;
 use crate::clock::EPOCH;
@@ -59,6 +61,37 @@ fn a_new_sliding_row_fetches_its_whole_length_and_does_not_wait_for_a_depot_that
     after(&mut world, Action::Start { node: away }, 20_000);
     let whole = rows(&world, 0).remove(0);
     assert!(whole.coverage.is_empty() && whole.value > without.value, "{whole:?}");
+}
+
+/// A neighbour that is welcomed anew reports at once, so its hub's grants come between the others' amendments and their next reports.
+#[test]
+fn a_past_counts_once_though_it_is_granted_before_the_first_report_under_its_query() {
+    for phase in 0..10 {
+        let mut world = World::new(Plan { questions: [].into(), ..calm(1, 3) }, false).unwrap();
+        world.run_for(60_000 + phase * 200).unwrap();
+        let time = world.control.time(world.now);
+        put_query(&mut world, time, Question { over: Some(30_000), ..count(10_000) });
+        play(&mut world, &[(MEND, 1000), (Action::AddSensor { depot: 0 }, 1000)]);
+        let (forms, time) = (Forms { from: Some(EPOCH), ..Forms::NONE }, world.control.time(world.now));
+        put_query(&mut world, time, Question { forms, ..count(10_000) });
+        play(&mut world, &[(MEND, 100), (Action::AddSensor { depot: 0 }, 20_000)]);
+        assert!(rows(&world, EPOCH).iter().all(|row| row.settled || row.window > Some(time)));
+    }
+}
+
+/// A depot's log is so just after it has been rebuilt from totals.
+#[test]
+fn a_past_needs_a_gap_though_no_reading_has_been_logged_since() {
+    let mut world = hushed(Plan { questions: [].into(), ..plan() });
+    let (forms, time) = (Forms { from: Some(EPOCH), ..Forms::NONE }, world.control.time(world.now));
+    put_query(&mut world, time, Question { forms, ..count(10_000) });
+    let (layout, mut log) = (Arc::new(world.control.state.catalog().compiler().layout(1)), MemoryLog::new());
+    log.append(EPOCH + 5000, 1, &[Reading { sensor: 0, time: EPOCH + 5000, value: 1 }]).unwrap();
+    log.append(time, 1, &[]).unwrap();
+    let present = Evaluator::at(&log, layout.filled_to(Filled::NONE), Floor::NONE, time).unwrap();
+    log.trim(time).unwrap();
+    let mut pass = FillPass::next(&log, &present, &layout, (Filled::NONE, 0)).unwrap().unwrap();
+    assert!(pass.work(&log, time, 1000).is_err_and(|error| is_gone(&error)), "{:?}", log.gaps());
 }
 
 /// The report that passes over the hole changes nothing else.
