@@ -19,7 +19,7 @@ def main() -> int:
     run.add_argument("program", type=Path, help="the tiertrack to check")
     run.add_argument("folder", type=Path, help="a new folder, for the network and record.jsonl")
     run.add_argument("--seed", type=int, default=1, help="draws the load and the faults, though not their exact timing")
-    run.add_argument("--seconds", type=float, default=150, help="how long faults go on")
+    run.add_argument("--seconds", type=float, default=240, help="how long faults go on")
     run.add_argument("--faults", nargs="*", choices=KINDS, default=KINDS, help="by default, all of them")
     commands.add_parser("judge", help="judge a record again").add_argument("record", type=Path)
     options = parser.parse_args()

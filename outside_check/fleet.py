@@ -25,6 +25,7 @@ DEPOTS = {
 }
 HUBS = ("h1", "h2", "h3")
 ROOTS = ("r1", "r2", "r3")
+READER = "reader"
 
 
 @dataclass(frozen=True)
@@ -76,6 +77,27 @@ RULE: Json = {
     "for": f"{FOR // 1000}s",
     "unless": {"when": "kind = 'defrost' AND value = 1", "same": "unit", "grace": f"{GRACE // 1000}s"},
 }
+
+
+@dataclass(frozen=True)
+class Trial:
+    """What a rule asks for: runs on one side of a limit."""
+
+    limit: float
+    lasts: int
+    is_above: bool = True
+
+    def holds(self, value: float) -> bool:
+        return value > self.limit if self.is_above else value < self.limit
+
+    def settings(self) -> Json:
+        return {"when": f"value {'>' if self.is_above else '<'} {self.limit}", "for": f"{self.lasts // 1000}s"}
+
+
+# The rule that the network is founded with, and one that is put, changed and deleted while it runs.
+WARM, TRIAL = "warm", "trial"
+WARM_RUNS = Trial(LIMIT, FOR)
+TRIALS = (Trial(LIMIT, 6000), Trial(LIMIT, 9000), Trial(7.5, 7000), Trial(7.5, 9000, is_above=False))
 
 
 @dataclass(frozen=True)
@@ -131,6 +153,17 @@ QUERIES = {
     "past": Query("customer", ("count(*)", "sum(elapsed)"), every="1d", zone="Australia/Sydney", looks_back=9 * DAY),
     "sliding": Query("customer", ("count(*)", "avg(value)"), every="10s", over=60_000, looks_back=60_000),
 }
+# One more query is each of these in turn, and sometimes deleted.
+EDITED = "edited"
+EDITIONS = (
+    Query("depot", ("count(*)",), "value > 5", every="10s"),
+    Query("region", ("sum(value)", "count(*)"), within=2, every="10s", looks_back=180_000),
+    Query("kind", ("avg(value)",), within=0.3),
+    Query("depot", ("max(value)",), within=0.5, every="10s", over=30_000, looks_back=30_000),
+    Query("customer", ("sum(elapsed)",), "value > 8", every="1m", looks_back=300_000),
+)
+# Seconds for which a visitor's token is good.
+VISIT = 25
 
 
 def write(folder: Path) -> None:
@@ -143,7 +176,7 @@ def write(folder: Path) -> None:
     _write_csv(folder / "depots.csv", depots)
     _write_csv(folder / "sensors.csv", [{"sensor": n, "depot": s.depot, **s.labels()} for n, s in SENSORS.items()])
     _write_toml(folder / "queries.toml", {name: q.settings() for name, q in QUERIES.items() if not q.looks_back})
-    _write_toml(folder / "rules.toml", {"warm": RULE})
+    _write_toml(folder / "rules.toml", {WARM: RULE})
 
 
 def _write_csv(path: Path, rows: list[dict[str, str]]) -> None:

@@ -49,10 +49,13 @@ class Call:
     received: int
     status: int
     reply: Any
+    # The file that `tiertrack import` was sending.
+    file: str = ""
 
     @property
     def succeeded(self) -> bool:
-        return 200 <= self.status < 300
+        """A `DELETE` that is repeated may find its work done."""
+        return 200 <= self.status < 300 or (self.method, self.status) == ("DELETE", 404)
 
 
 @dataclass
@@ -64,11 +67,13 @@ class Command:
     code: int
     stdout: str
     stderr: str
+    # Of an import: the readings that its file stands for.
+    meant: list[Json] = field(default_factory=list)
 
 
 @dataclass
 class Fault:
-    """A node was surely out of action from `began` to `ended`, or for a clone, ran twice."""
+    """A node was surely out of action from `began` to `ended`, or barely ran if starved, or ran twice if cloned."""
 
     kind: str
     node: str

@@ -10,6 +10,7 @@ Its author wrote none of the product. Every run is listed, on a machine with thr
 | `tiertrack import` | Files in three layouts, zones, encodings and units. A relay records what the command sends | It sends just the file's readings, and succeeds exactly if all were taken. The other judges then treat them as any batch |
 | Tokens that end | One after another, tried at roots and depots | Good until 1 s before the end, and refused from 1 s after |
 | Edits | A query and a rule are put, replaced and deleted. Depots change their homes, and sensors come and go | Each is in every later answer, through restores and epochs. Each version's rows are within bound. A run within one version of the rule is listed once, exactly |
+| The reader | Staff and a customer ask for records and counts, three times a second | Only what counted and may be seen. All that was seen to count, unless it gets 409 or has `lacks`. Readings that were logged after the period are judged apart, as `reader_late` |
 | Busy hubs, spacing | A hub is stopped for 19 parts in 20 | Nothing is excused for `spacing`, which is one beat or two |
 
 **The first outages left no debt at all.** A depot owes nothing to roots that have begun an epoch since its last report, and nearly every outage had one. So three in four now hold epochs off.
@@ -28,11 +29,23 @@ A clone of a depot in an outage also held up that tier's other faults for minute
 | 9206 | First draft | All but images, clones, backups and starving | 0 | Nothing |
 | 9207 | | All | 137 | `since`: mistake 3 |
 | 9208 | | All | 0 | `notes`: mistake 4 |
-| 9209 | | As 9206. It is the stored record | 61 | Nothing |
+| 9209 | | As 9206 | 61 | Nothing |
 | 9210 | | As 9206 | 0 | `bound`: fault 2. `imported`: fault 3 |
 | 9301 | Storm | No outage, epoch, image or clone | | `bound`: fault 1. `imported`: fault 3. `rule_edits`: fault 4 |
 | 9302 | Debt | All | 155 | Nothing |
 | 9303 | Debt | No rule's edit, epoch, backup or vault's fault | 205 | Nothing, once a judge no longer crashed on a run with no edit of a rule |
+
+## Runs of 86d3bdd5, a test build with the reader
+
+| Seed | Faults | Snapshots with a debt | Broke |
+|---|---|---|---|
+| 9211 | As 9206 | | `reader_late`: fault 6 |
+| 9212, 9213 | | | No verdict. They were stopped after two minutes, since the check gave up on the reader after 4 s, and it takes longer while a depot is stale |
+| 9214 | As 9206 | 262 | `reader_late`. `reader`: fault 7 and mistake 5 |
+| 9215 | As 9206 | 6 | `reader_late`. `reader`: fault 7. `progress`: fault 5 |
+| 9216 | All. It is the stored record | 201 | `reader_late`. `receipt`: mistake 6 |
+
+## What broke
 
 ### Faults of the product
 
@@ -43,6 +56,8 @@ A clone of a depot in an outage also held up that tier's other faults for minute
 | 3 | A run from history paged, in the first batch after a relabel | Passes, with four delays |
 | 4 | An excursion of a rule that was deleted and put again began 1 ms after a reading that fails the rule | Not tried |
 | 5 | After an outage and then an epoch, a depot was stale for 120 s, and for the last 39 s no hub was `throttled` | Not tried |
+| 6 | The reader gave a sensor's record with 200, and without 39 imported readings that had counted. Some 20 replies in each later run lacked late readings so | Not tried |
+| 7 | In a network's first seconds, the reader gave a customer no rows and no `lacks`. It gave 404 for two sensors when the roots died during the request | Not tried |
 
 ### Mistakes of the check
 
@@ -52,3 +67,22 @@ A clone of a depot in an outage also held up that tier's other faults for minute
 | 2 | That a move have the version in its reply. That was a repeat, and another change had come between | One change of fleet is made at a time |
 | 3 | That a sliding query begin at its `from`, though the request took 5 s, and that was then over `over` ago | It may begin as late as `over` before the reply. The guide now says so |
 | 4 | That a note go to any excursion that overlaps its run, even of another rule | Only of its own |
+| 5 | That the reader leave out a reading at the very end of a period. The guide includes both ends | Both ends |
+| 6 | That a receipt's 6 pending readings were all of a moved sensor. Four were months old, at a new disk that was still fetching its log | After a lost disk, as many may count later as the receipt called pending |
+
+## The scripts of earlier bugs
+
+188 scripts each show one bug of an earlier release from outside. At be8ba250, 183 pass. Eight of those had first to be run again, for lack of `mosquitto_sub` or of release 0.3.0.
+
+| Script | Result | Why |
+|---|---|---|
+| `root_reboot_with_one_down` | Showed its bug | It was a known issue |
+| `large_depot_is_never_copied_or_archived` | Showed its bug: `copied_to` was 94 s behind | The load was 180 on 32 cores. With priority it is 0 s behind |
+
+Three demand answers that 0.6 withholds on purpose. A copy of each that waits, or accepts the epoch, gets the result that the script is about.
+
+| Script | It demands | The test that stands for it |
+|---|---|---|
+| `moved_reading_counts_twice_after_restore` | Answers from restored roots that have heard one hub of two | `a_moved_reading_counts_once_though_restored_roots_first_hear_a_hub_that_missed_the_move` |
+| `lost_disk_after_restore_takes_present_labels` | The same | `readings_keep_their_labels_after_a_restore_though_their_hub_is_down_when_another_disk_comes` |
+| `second_upgrade_archives_the_first_ones_labels` | Answers after an upgrade that is done again, once the first has been taken back. The hub has heard of a later state, so that is an epoch | `the_labels_of_an_upgrade_that_was_undone_describe_nothing` |

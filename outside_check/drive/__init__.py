@@ -6,13 +6,13 @@ from collections.abc import Sequence
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
 
-from ..fleet import CUSTOMER, DEPOTS, IMPORTED, QUERIES, RULE, SENSORS
+from ..fleet import CUSTOMER, DEPOTS, IMPORTED, QUERIES, READER, RULE, SENSORS
 from ..record import DAY, Recorder, now
 from .faults import KINDS_BY_TIER, Saboteur
 from .gateways import Gateways
 from .importer import Importer
 from .network import Network, until
-from .people import Screen, pry, take_notes
+from .people import Screen, pry, question, read_archive, take_notes, visit, watch_debts
 from .receiver import receiving
 
 # After the last reading, sensors fall silent and spells end in 10 s, and a quiet depot pages 10 s after the grace.
@@ -48,6 +48,9 @@ def _load_and_break(network: Network, seed: int, seconds: float, faults: Sequenc
                 pool.submit(pry, network, "revoked", revoked, gateways.stop_reading),
                 pool.submit(pry, network, "customer", customers, gateways.stop_reading),
                 pool.submit(take_notes, network, random.Random(seed), gateways.stop_reading),
+                pool.submit(visit, network, random.Random(f"{seed} visits"), gateways.stop_reading),
+                *(pool.submit(read_archive, network, customers, random.Random(f"{seed} {n}"), over) for n in range(3)),
+                pool.submit(watch_debts, network, over, now()),
                 *(pool.submit(gateway.run, over) for gateway in gateways.at.values()),
             ]
             until(lambda: all(screen.source(depot)["covered_to"] for depot in DEPOTS))
@@ -74,6 +77,7 @@ def _wait_for_rest(gateways: Gateways, screen: Screen) -> None:
     until(lambda: gateways.are_idle() and not any(screen.source(depot)["pending"] for depot in DEPOTS))
     until(lambda: all(screen.shows_past(depot, calm, "copied_to") for depot in DEPOTS))
     until(lambda: not any(row["coverage"] for answer in screen.snapshot["answers"] for row in answer["rows"]))
+    until(lambda: not any(screen.source(depot)["owed"] for depot in DEPOTS))
     counted = now()
     until(lambda: all(screen.shows_past(depot, counted, "archived_to") for depot in DEPOTS), 180)
 
@@ -83,12 +87,14 @@ def _take_stock(network: Network, began: int) -> None:
     added = {answer["query"] for answer in network.insist("answers", "GET answers").reply["answers"]}
     network.insist("excursions", "GET excursions")
     network.insist("audit", "GET audit")
+    network.insist("sensors", "GET sensors")
     network.wait_for_the_vault("whole")
     for depot in DEPOTS:
         network.insist("log", "GET readings", nodes=[depot])
         network.insist("own excursions", "GET excursions", nodes=[depot])
     for sensor in SENSORS:
         network.run("record", sensor, "--logged", "--archive", network.archive, subject=sensor)
+        network.insist("reader", question(began - 130 * DAY, now(), sensor) + "&partial=true", nodes=[READER])
 
     period = ["--archive", network.archive, "--from", str(began - 130 * DAY), "--to", str(now())]
     network.run("rules", "test", "--when", RULE["when"], "--for", RULE["for"], *period)

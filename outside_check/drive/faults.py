@@ -12,29 +12,35 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 from ..fleet import CUSTOMER, DEPOTS, HUBS, QUERIES, ROOTS, SENSORS
 from ..record import Fault, now
+from .editor import Editor
 from .gateways import Gateways
 from .network import until
 
 KINDS_BY_TIER = {
     "depots": ("kill", "pause", "cut", "wipe", "image", "clone"),
-    "hubs": ("kill", "pause", "cut", "wipe", "image"),
+    "hubs": ("kill", "pause", "cut", "wipe", "image", "starve"),
     "roots": ("kill", "pause", "wipe", "image", "restore", "epoch"),
     "store": ("vault",),
     "operator": ("move", "relabel", "query", "backup"),
+    "editor": ("edit", "rehome", "spare"),
+    "rules": ("rule",),
+    "region": ("outage",),
 }
 KINDS = sorted({kind for kinds in KINDS_BY_TIER.values() for kind in kinds})
 # The busiest depot suffers most. One is spared, so that others' faults are all that could make it stale.
-VICTIMS = {"depots": ("d1", "d1", "d2", "d3"), "hubs": HUBS, "roots": ROOTS, "store": ("vault",), "operator": ROOTS}
+VICTIMS = {"depots": ("d1", "d1", "d2", "d3"), "hubs": HUBS, "store": ("vault",)}
+VICTIMS |= {"region": VICTIMS["depots"]} | dict.fromkeys(("roots", "operator", "editor", "rules"), ROOTS)
 
 # Seconds between faults.
 RESTS = {"depots": (0.3, 2, 6), "hubs": (0.3, 2, 6), "roots": (3, 8, 15), "store": (20, 45), "operator": (3, 8, 15)}
+RESTS |= {"editor": (0.3, 5, 15), "rules": (0.3, 25, 40), "region": (5, 25)}
 
 
 class Saboteur:
@@ -46,6 +52,8 @@ class Saboteur:
         self._unchanged = [name for name, sensor in SENSORS.items() if not sensor.unit]
         self._dice.shuffle(self._unchanged)
         self._unasked = [name for name, query in QUERIES.items() if query.looks_back]
+        self._editor = Editor(self._network, self._dice)
+        self._has_had_outage = False
 
     def run(self, kinds: Sequence[str]) -> None:
         """Goes through its tier's faults again and again, in a new order each time."""
@@ -63,6 +71,12 @@ class Saboteur:
             "relabel": self._relabel,
             "query": self._add_query,
             "backup": self._back_up,
+            "starve": self._starve,
+            "outage": self._cut_off_region,
+            "edit": lambda _: self._editor.edit_query(),
+            "rule": lambda _: self._editor.edit_rule(),
+            "rehome": lambda _: self._editor.rehome(),
+            "spare": lambda _: self._editor.swap_spare(),
         }
         deck = [kind for kind in KINDS_BY_TIER[self._tier] if kind in kinds]
         rests = RESTS[self._tier]
@@ -70,8 +84,19 @@ class Saboteur:
             self._dice.shuffle(deck)
             for kind in deck:
                 if self._enough.wait(self._dice.choice(rests)):
+                    if kind == "rule":
+                        self._editor.delete_rule()
                     return
-                acts[kind](self._dice.choice(VICTIMS[self._tier]))
+                victim = self._dice.choice(VICTIMS[self._tier])
+                if (lock := self._lock_for(kind, victim)).acquire(blocking=False):
+                    acts[kind](victim)
+                    lock.release()
+
+    def _lock_for(self, kind: str, victim: str) -> threading.Lock:
+        """An outage holds these, and such a fault is then passed over."""
+        if victim in DEPOTS and kind in ("wipe", "image"):
+            return self._network.disk_locks[victim]
+        return self._network.epoch_lock if kind == "epoch" else threading.Lock()
 
     @contextmanager
     def _fault(self, kind: str, *nodes: str, back_to: int = 0) -> Iterator[None]:
@@ -117,6 +142,47 @@ class Saboteur:
             self._linger()
         self._network.links[node].mend()
 
+    def _starve(self, node: str) -> None:
+        """Lets it run for a twentieth of the time, as on a machine that is overloaded."""
+        process, stopped_for = self._network.processes[node], self._dice.choice((0.3, 0.8, 2))
+        with self._fault("starve", node):
+            for _ in range(round(16 / stopped_for)):
+                process.send_signal(signal.SIGSTOP)
+                time.sleep(stopped_for)
+                process.send_signal(signal.SIGCONT)
+                time.sleep(stopped_for / 19)
+
+    def _cut_off_region(self, sheltered: str) -> None:
+        """Two depots are away for long enough to owe history. Now and then they go again before they have paid."""
+        if self._has_had_outage:
+            return
+        self._has_had_outage = True
+        exposed = self._dice.choice([depot for depot in VICTIMS["region"] if depot != sheltered])
+        # A depot owes nothing to roots that have begun an epoch since its last report, so most outages have none.
+        with self._network.epoch_lock if self._dice.random() < 0.75 else nullcontext():
+            self._wait_until_kept(sheltered, exposed)
+            self._keep_away(sheltered, exposed)
+        if self._dice.random() < 0.4 and not self._enough.is_set():
+            self._keep_away(sheltered, exposed)
+
+    def _keep_away(self, sheltered: str, exposed: str) -> None:
+        """Other faults go on, but one keeps its disk. Both do until hubs have their logs, or it would be a hole."""
+        links, locks = self._network.links, self._network.disk_locks
+        with locks[sheltered]:
+            for depot in (sheltered, exposed):
+                links[depot].cut(is_silent=self._dice.random() < 0.5)
+            with self._fault("outage", sheltered, exposed):
+                time.sleep(125)
+                locks[exposed].acquire()
+            for depot in (sheltered, exposed):
+                links[depot].mend()
+            self._wait_until_kept(sheltered, exposed)
+            locks[exposed].release()
+
+    def _wait_until_kept(self, *depots: str) -> None:
+        moment = now()
+        self._outwait_faults(lambda: all(self._screen.shows_kept(depot, moment) for depot in depots))
+
     def _wipe(self, node: str) -> None:
         victim = HUBS[0] if node in HUBS else node
         with self._dead("wipe", victim):
@@ -139,6 +205,9 @@ class Saboteur:
 
     def _clone(self, depot: str) -> None:
         """Runs an old image beside the depot and sends to both. It has a last turn before it is switched off."""
+        if not self._network.links[depot].is_up():
+            # Its turn would hold up this tier's other faults for the whole outage.
+            return
         image = self._take_image(depot)
         clone, command = image.name, self._network.nodes[depot]["command"].copy()
         keys = shutil.copytree(self._network.nodes[depot]["tls"], f"{image}-tls")
@@ -235,7 +304,8 @@ class Saboteur:
 
     def _change_sensor(self, root: str, name: str, depot: str, labels: dict[str, str]) -> None:
         row = {"name": name, "depot": depot, "labels": list(labels.values())}
-        self._network.insist("fleet", "PATCH fleet", {"sensor_labels": list(labels), "sensors": [row]}, [root])
+        with self._network.fleet_lock:
+            self._network.insist("fleet", "PATCH fleet", {"sensor_labels": list(labels), "sensors": [row]}, [root])
 
     def _add_query(self, root: str) -> None:
         while self._unasked:

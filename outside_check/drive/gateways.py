@@ -72,7 +72,7 @@ class Gateway:
         waiting, self._unconfirmed = self._unconfirmed, []
         source = self._site.screen.source(self._depot)
         for call, readings in waiting:
-            if (source["covered_to"] or 0) < call.reply["through"]:
+            if not self._site.screen.shows_kept(self._depot, call.reply["through"]):
                 self._unconfirmed.append((call, readings))
             elif source["log"] == call.reply["log"]:
                 self._counted += readings

@@ -1,14 +1,19 @@
-"""Someone who imports files of a sensor's old readings, newest first, and then finds readings that each file lacked."""
+"""Someone who imports files of a sensor's old readings, newest first, and then finds readings that each file lacked.
+
+Half go by `tiertrack import`, and half are posted as JSON.
+"""
 
 import random
 import time
 from collections.abc import Iterator
 
 from ..fleet import LIMIT, ROOTS
-from ..record import DAY, Reading, now
+from ..record import DAY, Call, Reading, now
+from .files import export
 from .gateways import Gateways
 from .network import until
 from .people import acknowledge
+from .relay import relaying
 from .sensors import QUARTER_HOUR
 
 STEP = 2000
@@ -52,9 +57,18 @@ class Importer:
 
     def _has_counted(self, batch: list[Reading], *, is_history: bool) -> bool:
         depot = self._gateways.depot_of[self._sensor]
-        call = self._gateways.post(depot, batch, is_history=is_history)
-        if not call.succeeded or call.reply["rejected"]:
+        send = self._dice.choice((self._gateways.post, self._import))
+        call = send(depot, batch, is_history=is_history)
+        if call is None or not call.succeeded or call.reply["rejected"]:
             time.sleep(1)
             return False
-        is_covered = until(lambda: self._screen.shows_past(depot, call.reply["through"]))
-        return is_covered and self._screen.source(depot)["log"] == call.reply["log"]
+        is_kept = until(lambda: self._screen.shows_kept(depot, call.reply["through"]))
+        return is_kept and self._screen.source(depot)["log"] == call.reply["log"]
+
+    def _import(self, depot: str, batch: list[Reading], *, is_history: bool) -> Call | None:
+        """Gives the last batch that the command sent, if any."""
+        path = self._network.folder / f"{self._sensor}+{now()}.csv"
+        options = export(path, batch, self._dice) + ["--history"] * is_history
+        with relaying(self._network, depot, path.name) as (url, batches):
+            self._network.run("import", str(path), *options, "--yes", "--url", url, subject=path.name, meant=batch)
+        return batches[-1] if batches else None

@@ -21,6 +21,7 @@ class Link:
         self._is_up = threading.Event()
         self._is_up.set()
         self._ends: set[socket.socket] = set()
+        self._cuts, self._lock = 0, threading.Lock()
 
     def front(self, address: str) -> str:
         """An address that leads to this one through the link."""
@@ -29,14 +30,23 @@ class Link:
         _in_background(lambda: self._serve(server, (host, int(port))))
         return f"127.0.0.1:{server.getsockname()[1]}"
 
+    def is_up(self) -> bool:
+        return self._is_up.is_set()
+
     def cut(self, *, is_silent: bool) -> None:
         """A silent cut tells neither end, and delivers what it held back once it is mended."""
-        self._is_up.clear()
+        with self._lock:
+            self._cuts += 1
+            self._is_up.clear()
         if not is_silent:
             _hang_up(*self._ends.copy())
 
     def mend(self) -> None:
-        self._is_up.set()
+        """Cuts may overlap."""
+        with self._lock:
+            self._cuts -= 1
+            if not self._cuts:
+                self._is_up.set()
 
     def _serve(self, server: socket.socket, target: tuple[str, int]) -> None:
         while True:

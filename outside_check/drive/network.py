@@ -10,7 +10,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 from .. import fleet
-from ..record import Call, Command, Json, Recorder, now
+from ..record import Call, Command, Json, Reading, Recorder, now
 from .link import Link
 
 # Longer than promise 6's 30 s, a quiet depot's `stale_after`, and any fault together.
@@ -48,7 +48,13 @@ class Network:
         self.vault = Path(found["vault"].removeprefix("file://"))
         # Held by a fault that hides the vault, or needs it.
         self.vault_lock = threading.Lock()
+        # Held by a fault that begins an epoch or takes a depot's disk, and by an outage that must be spared that.
+        self.epoch_lock = threading.Lock()
+        self.disk_locks = {name: threading.Lock() for name in fleet.DEPOTS}
+        # A repeated change is told the fleet's present version, which is its own only if none came between.
+        self.fleet_lock = threading.Lock()
         self.nodes: dict[str, Json] = {node["name"]: node for node in found["nodes"]}
+        self.nodes[fleet.READER] = found["reader"]
         self.links = {name: self._put_behind_link(name) for name in (*fleet.DEPOTS, *fleet.HUBS)}
 
     def _put_behind_link(self, name: str) -> Link:
@@ -85,12 +91,13 @@ class Network:
         if died:
             raise RuntimeError(f"{died} ended without being killed: see the logs in {self.folder}")
 
-    def run(self, *words: str, subject: str = "") -> Command:
+    def run(self, *words: str, subject: str = "", meant: Sequence[Reading] = ()) -> Command:
         environment = {"TIERTRACK_URL": self.nodes[fleet.ROOTS[0]]["http"], "TIERTRACK_TOKEN": self.token}
         done = subprocess.run(
             [self.program, *words], env=environment, capture_output=True, timeout=PATIENCE, check=False
         )
         command = Command(subject, list(words), done.returncode, done.stdout.decode(), done.stderr.decode())
+        command.meant = [reading._asdict() for reading in meant]
         self.recorder.add(command)
         return command
 
@@ -109,9 +116,9 @@ class Network:
         method, path = request.split()
         headers = {"Authorization": f"Bearer {token or self.token}", "Content-Type": "application/json"}
         address = self.nodes[node]["http"].removeprefix("http://")
-        sent = now()
+        sent, patience = now(), 4 if method == "GET" and node != fleet.READER else 20
         try:
-            with closing(http.client.HTTPConnection(address, timeout=20 if body else 4)) as connection:
+            with closing(http.client.HTTPConnection(address, timeout=patience)) as connection:
                 connection.request(method, f"/api/v1/{path}", None if body is None else json.dumps(body), headers)
                 response = connection.getresponse()
                 status, text = response.status, response.read().decode()

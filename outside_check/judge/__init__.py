@@ -7,7 +7,21 @@ the other judges then take it as the truth.
 from collections.abc import Callable, Sequence
 
 from ..record import Record
-from . import archive, excursions, imports, notes, readings, restores, rows, shift, sources, tokens
+from . import (
+    archive,
+    debts,
+    edits,
+    excursions,
+    imports,
+    notes,
+    reader,
+    readings,
+    restores,
+    rows,
+    shift,
+    sources,
+    tokens,
+)
 from .facts import Facts
 from .verdict import Verdict
 
@@ -21,8 +35,11 @@ JUDGES = (
     shift.judge,
     notes.judge,
     archive.judge,
+    reader.judge,
     restores.judge,
     tokens.judge,
+    edits.judge,
+    debts.judge,
 )
 
 

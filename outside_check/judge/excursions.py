@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 
-from ..fleet import LIMIT
+from ..fleet import LIMIT, WARM
 from ..record import Json
 from .facts import Facts, Run, coverage_of
 from .verdict import Promise, Verdict
@@ -14,8 +14,10 @@ def judge(facts: Facts, verdict: Verdict) -> None:
     listings = record.answered("excursions")
     for listing in listings:
         if snapshot := record.last_that_stands(facts.snapshots, listing):
+            warm = [excursion for excursion in listing.reply["excursions"] if excursion["rule"] == WARM]
             for run in facts.runs(coverage_of(snapshot.reply)):
-                _judge_listed(run, listing.reply["excursions"], listing.sent, verdict)
+                if not _is_owed(facts, run, listing.reply.get("lacking", {})):
+                    _judge_listed(run, warm, listing.sent, verdict)
         if earlier := record.last_that_stands(listings, listing):
             gone = _ids(earlier.reply["excursions"]) - _ids(listing.reply["excursions"])
             verdict.check(Promise.IDS, not gone, listing.sent, gone)
@@ -27,6 +29,15 @@ def judge(facts: Facts, verdict: Verdict) -> None:
         verdict.check(Promise.IDS, own == roots, call.node, "only there", own - roots, "only at the roots", roots - own)
 
     _judge_true_runs(facts, verdict)
+
+
+def _is_owed(facts: Facts, run: Run, lacking: Json) -> bool:
+    """Whether it has ended, some of it was logged in an outage, and the list says that it lacks that."""
+    if run.end is None or run.depot not in lacking:
+        return False
+    first, last = lacking[run.depot]
+    stay = facts.stays[run.sensor, run.depot]
+    return any(run.start <= reading.time <= run.end and first < reading.logged_at <= last for reading in stay)
 
 
 def _ids(excursions: list[Json]) -> set[str]:
@@ -51,8 +62,8 @@ def _judge_listed(run: Run, listed: list[Json], asked_at: int, verdict: Verdict)
 
 
 def _judge_true_runs(facts: Facts, verdict: Verdict) -> None:
-    runs, excursions = list(facts.runs()), [e for e in facts.excursions if not e["withdrawn"]]
-    for excursion in facts.excursions:
+    runs, excursions = list(facts.runs()), [e for e in facts.warm_excursions if not e["withdrawn"]]
+    for excursion in facts.warm_excursions:
         stay = facts.stays.get((excursion["sensor"], excursion["depot"]), [])
         is_warm = any(reading.time == excursion["start"] and reading.value > LIMIT for reading in stay)
         verdict.check(Promise.TRUE_RUNS, is_warm, excursion)

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
-from ..fleet import DEPOTS, FOR, LIMIT, SENSORS
+from ..fleet import DEPOTS, EDITED, EDITIONS, QUERIES, SENSORS, WARM, WARM_RUNS, Query, Trial
 from ..record import Call, Delivery, Fault, Json, Record, csv_rows, millis
 
 Coverage = Mapping[str, int | None]
@@ -29,6 +29,13 @@ class Change(NamedTuple):
     labels: dict[str, str]
     asked_at: int
     moved_at: int | None
+
+
+class Edit(NamedTuple):
+    """A change that was confirmed, and when it was first tried."""
+
+    call: Call
+    asked_at: int
 
 
 class Run(NamedTuple):
@@ -68,6 +75,12 @@ class Facts:
             change = Change(call.reply["version"], row["depot"], labels, first_try, call.reply.get("moved_at"))
             self.changes[row["name"]] = change
         self.moves = {name: change for name, change in self.changes.items() if change.depot != SENSORS[name].depot}
+        self._editions = {
+            call.reply["id"]: query
+            for call in record.answered("edit")
+            for query in EDITIONS
+            if call.body and call.body["sql"] == query.sql()
+        }
         self.audit: list[Json] = record.answered("audit")[-1].reply
 
         # By the id of their excursion.
@@ -82,22 +95,49 @@ class Facts:
         """The roots' last list."""
         return list(self.record.answered("excursions")[-1].reply["excursions"])
 
+    @property
+    def warm_excursions(self) -> list[Json]:
+        return [excursion for excursion in self.excursions if excursion["rule"] == WARM]
+
+    def edits(self, purpose: str) -> list[Edit]:
+        """They are made one at a time, and each is repeated until it is confirmed."""
+        edits: list[Edit] = []
+        asked_at = 0
+        for call in (call for call in self.record.calls if call.purpose == purpose):
+            asked_at = asked_at or call.sent
+            if call.succeeded:
+                edits.append(Edit(call, asked_at))
+                asked_at = 0
+        return edits
+
+    def query_of(self, answer: Json) -> Query:
+        return self._editions[answer["id"]] if answer["query"] == EDITED else QUERIES[answer["query"]]
+
     def sources(self) -> Iterator[tuple[Call, Json]]:
         return ((call, source) for call in self.snapshots for source in call.reply["sources"])
 
     def count(self, source: Json) -> int:
         return bisect.bisect_right(self.log_times[source["depot"]], source["covered_to"] or 0)
 
+    def was_logged_anew(self, seen: Call, source: Json) -> bool:
+        """Whether an epoch undid this, and its depot's other copy then put another log in the archive."""
+        clones = [fault for fault in self.record.faults if (fault.kind, fault.node) == ("clone", source["depot"])]
+        return source["readings"] != self.count(source) and any(
+            epoch.back_to <= seen.received and clone.began < seen.sent < epoch.ended < clone.ended
+            for epoch in self.record.epochs()
+            for clone in clones
+        )
+
     def lost_disks(self, node: str) -> list[Fault]:
         return [fault for fault in self.record.faults if fault.node == node and fault.kind in ("wipe", "image")]
 
-    def runs(self, coverage: Coverage | None = None) -> Iterator[Run]:
+    def runs(self, coverage: Coverage | None = None, trial: Trial = WARM_RUNS) -> Iterator[Run]:
         """The true excursions among the covered readings, or among all."""
         for (sensor, depot), stay in self.stays.items():
             covered = [r for r in stay if coverage is None or r.logged_at <= (coverage[depot] or 0)]
-            spells = [list(spell) for _, spell in itertools.groupby(covered, lambda r: r.value > LIMIT)]
+            spells = [list(spell) for _, spell in itertools.groupby(covered, lambda r: trial.holds(r.value))]
             for spell, following in itertools.zip_longest(spells, spells[1:]):
-                if spell[0].value > LIMIT and spell[-1].time - spell[0].time >= FOR:
+                if trial.holds(spell[0].value) and spell[-1].time - spell[0].time >= trial.lasts:
                     values = [reading.value for reading in spell]
                     end = following[0].time if following else None
                     yield Run(sensor, depot, spell[0].time, end, min(values), max(values))

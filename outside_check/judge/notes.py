@@ -37,7 +37,7 @@ def _awaits_its_run(facts: Facts, note: Call, seen: Json) -> bool:
     overlaps = (
         it["start"] < (seen["end"] or note.sent) and seen["start"] < (it["end"] or math.inf)
         for it in facts.excursions
-        if it["sensor"] == seen["sensor"] and not it["withdrawn"]
+        if (it["sensor"], it["rule"]) == (seen["sensor"], seen["rule"]) and not it["withdrawn"]
     )
     return is_shown and note.node in DEPOTS and not any(overlaps)
 

@@ -45,7 +45,7 @@ def judge(facts: Facts, verdict: Verdict) -> None:
         taken = list(filter(is_good, receipt.taken))
         _judge_losses(facts, receipt, [reading for reading in taken if reading[:2] not in counted], verdict)
         settled = {r for r in taken if r[:2] in counted and r.sensor not in facts.moves and r not in maybe_pending}
-        _judge_placing(receipt, [counted[reading[:2]] for reading in settled], verdict)
+        _judge_placing(facts, receipt, [counted[reading[:2]] for reading in settled], verdict)
 
 
 def _is_for_another_depot(facts: Facts, reading: Reading, receipt: Receipt) -> bool:
@@ -98,11 +98,14 @@ def _is_named_lost(facts: Facts, reading: Reading, receipt: Receipt) -> bool:
     return any(millis(first) <= receipt.call.reply["through"] <= millis(last) for first, last in stretches)
 
 
-def _judge_placing(receipt: Receipt, counted: list[Counted], verdict: Verdict) -> None:
+def _judge_placing(facts: Facts, receipt: Receipt, counted: list[Counted], verdict: Verdict) -> None:
     node, reply = receipt.call.node, receipt.call.reply
     added = [reading for reading in counted if reading.logged_at == reply["logged_at"]]
     verdict.check(Promise.LABELS, all(reading.fleet == reply["fleet"] for reading in added), node, reply, added)
     if not receipt.may_count_later:
         late = [reading for reading in counted if reading.logged_at > reply["through"]]
         unaccounted = len(receipt.taken) - len(counted)
-        verdict.check(Promise.RECEIPT, not late and len(added) + unaccounted >= reply["accepted"], node, reply, late)
+        # A disk that is still fetching its log keeps old readings pending, beside any of a moved sensor.
+        is_refilled = any(loss.ended < receipt.call.sent for loss in facts.lost_disks(node))
+        is_in_time = len(late) <= (reply["pending"] if is_refilled else 0)
+        verdict.check(Promise.RECEIPT, is_in_time and len(added) + unaccounted >= reply["accepted"], node, reply, late)

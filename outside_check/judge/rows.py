@@ -14,9 +14,10 @@ from .verdict import Promise, Verdict
 
 def judge(facts: Facts, verdict: Verdict) -> None:
     rows = _RowJudge(facts, verdict)
-    for call in facts.record.answered("answers", "history"):
-        for answer in call.reply["answers"]:
-            rows.judge_answer(call.reply, answer)
+    for call in facts.record.answered("answers", "history", "windows"):
+        if not any(facts.was_logged_anew(call, source) for source in call.reply["sources"]):
+            for answer in call.reply["answers"]:
+                rows.judge_answer(call.reply, answer)
     for call in facts.record.answered("history"):
         rows.judge_history(call.reply, first=int(call.path.rpartition("=")[2]))
     _judge_since(facts, verdict)
@@ -28,14 +29,15 @@ def precision(item: str) -> float:
 
 class _RowJudge:
     def __init__(self, facts: Facts, verdict: Verdict) -> None:
-        self._truth, self._verdict = Truth(facts), verdict
+        self._facts, self._truth, self._verdict = facts, Truth(facts), verdict
+        # Only moves and relabels change an answer.
         self._versions = sorted({0, *(change.version for change in facts.changes.values())})
         self._fleet_seen: dict[str, set[tuple[int, int]]] = defaultdict(set)
         for _, source in facts.sources():
             self._fleet_seen[source["depot"]].add((source["covered_to"] or 0, source["fleet"] or 0))
 
     def judge_answer(self, snapshot: Json, answer: Json) -> None:
-        name, query = answer["query"], QUERIES[answer["query"]]
+        name, query = answer["query"], self._facts.query_of(answer)
         for row in answer["rows"]:
             key = (None if query.over else row["window"], row["group"][query.group])
             truths = list(self._truths(snapshot, answer, row))
@@ -69,7 +71,7 @@ class _RowJudge:
 
     def _truths(self, snapshot: Json, answer: Json, row: Json) -> Iterator[Answer]:
         """The true answer at a row's coverage. There are several if the record leaves open which fleet that had."""
-        query, coverage = QUERIES[answer["query"]], coverage_of(snapshot) | row["coverage"]
+        query, coverage = self._facts.query_of(answer), coverage_of(snapshot) | row["coverage"]
         if query.over:
             yield self._truth.between(query, coverage, max(row["window"], answer["since"]), row["window"] + query.over)
         elif query.every:
@@ -83,7 +85,8 @@ class _RowJudge:
     def _fleets_at(self, depot: str, moment: int) -> list[int]:
         before = max((fleet for at, fleet in self._fleet_seen[depot] if at <= moment), default=0)
         after = min((fleet for at, fleet in self._fleet_seen[depot] if at >= moment), default=self._versions[-1])
-        return [version for version in self._versions if min(before, after) <= version <= max(before, after)]
+        first = max(version for version in self._versions if version <= min(before, after))
+        return [version for version in self._versions if first <= version <= max(before, after)]
 
 
 def _fits(query: Query, row: Json, truths: tuple[float | None, ...] | None) -> bool:
@@ -119,9 +122,12 @@ def _ranks_fairly(query: Query, rows: list[Json], truth: Answer) -> bool:
 
 
 def _judge_since(facts: Facts, verdict: Verdict) -> None:
-    for put in facts.record.answered("query"):
-        query, first = QUERIES[put.path.removeprefix("queries/")], put.body["from"]
-        verdict.check(Promise.SINCE, put.reply["since"] == window_of(first, query.every, query.zone), put)
+    for put in (call for call in facts.record.answered("query", "edit") if "from" in (call.body or ())):
+        query, first = facts.query_of(put.reply | {"query": put.reply["name"]}), put.body["from"]
+        # A sliding query needs nothing from over `over` before it was added.
+        last = max(first, put.received - query.over) if query.over else first
+        earliest, latest = (window_of(moment, query.every, query.zone) for moment in (first, last))
+        verdict.check(Promise.SINCE, earliest <= put.reply["since"] <= latest, put)
     for call in facts.snapshots:
         expected: dict[str, int | None] = {name: None for name, query in QUERIES.items() if not query.looks_back}
         for put in facts.record.answered("query"):

@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Iterator
 
-from ..fleet import DEPOTS, GRACE, SENSORS
+from ..fleet import DEPOTS, GRACE, SENSORS, WARM
 from ..record import Delivery, Json, millis
 from .facts import Counted, Facts
 from .verdict import Promise, Verdict
@@ -49,7 +49,7 @@ def _spells(facts: Facts, probe: str) -> Iterator[list[Counted]]:
 
 def _judge_explanation(facts: Facts, excursion: Json, verdict: Verdict) -> None:
     may_be, must_be = False, False
-    for spell in _spells(facts, excursion["sensor"]):
+    for spell in _spells(facts, excursion["sensor"]) if excursion["rule"] == WARM else ():
         if excursion["end"] and spell[0].time <= excursion["start"] and excursion["end"] <= spell[-1].time + GRACE:
             may_be = True
             # A spell also ends if its sensor falls silent, as it may seem to when its readings are held up.

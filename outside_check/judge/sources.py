@@ -7,6 +7,7 @@ from ..record import Call, Json
 from .facts import Facts, coverage_of
 from .verdict import Promise, Verdict
 
+BEAT = 2000
 PATH_FOR = 30_000
 DEFAULT_STALE_AFTER = 10_000
 # A sensor is silent too while its newest reading was this old when it came.
@@ -19,15 +20,17 @@ def judge(facts: Facts, verdict: Verdict) -> None:
     for call in facts.snapshots:
         is_true = call.sent - 5000 <= call.reply["time"] <= call.received + 5000
         verdict.check(Promise.TIME, is_true, call.node, call.sent, call.reply["time"])
+        verdict.check(Promise.SPACING, call.reply["spacing"] in (BEAT, 2 * BEAT), call.sent, call.reply["spacing"])
     for call, source in facts.sources():
         covered_to = source["covered_to"] or 0
-        count = facts.count(source)
-        verdict.check(Promise.COUNT, source["readings"] == count, call.sent, count, source)
+        count, is_known = facts.count(source), not facts.was_logged_anew(call, source)
+        if is_known:
+            verdict.check(Promise.COUNT, source["readings"] == count, call.sent, count, source)
         furthest = max(source["copied_to"] or 0, source["archived_to"] or 0)
         verdict.check(Promise.WATERMARKS, furthest <= covered_to, source)
         if source["hub"] not in call.reply["throttled"] and _has_had_path(facts, call, source["depot"]):
             verdict.check(Promise.PROGRESS, not source["stale"], call.sent, source)
-        if not source["stale"]:
+        if is_known and not source["stale"]:
             _judge_current(facts, call, source, verdict)
     _judge_order(facts, verdict)
 
@@ -96,7 +99,7 @@ def _watermarks(snapshot: Json) -> dict[tuple[object, ...], int | None]:
     for answer in snapshot["answers"]:
         for row in answer["rows"]:
             for depot, covered_to in (coverage_of(snapshot) | row["coverage"]).items():
-                marks[answer["query"], row["window"], *row["group"].values(), depot] = covered_to
+                marks[answer["query"], answer["id"], row["window"], *row["group"].values(), depot] = covered_to
     return marks
 
 

@@ -23,9 +23,11 @@ class Promise(Enum):
     WATERMARKS = "`copied_to` and `archived_to` never pass `covered_to`"
     FORWARD = "No version or coverage moves backward, but for coverage at an epoch"
     TIME = "`time` is within 5 s of the truth"
+    SPACING = "`spacing` is one beat or two"
     STALE = "A depot that has not confirmed in is shown as stale"
     SILENT = "`silent` lists each sensor that is quiet or `behind`, and no other"
     PROGRESS = "A depot that has had a path for 30 s is not stale, unless its hub is throttled"
+    OWED = "Only an outage of over two minutes is owed. No row settles that may lack it, and it is paid"
     RECOVERY = "After the faults, all is covered, copied and archived, with nothing pending and no hole"
 
     BOUND = "Every row is within its bound over the data that it covers, and exact once settled"
@@ -33,11 +35,14 @@ class Promise(Enum):
     RANKING = "A ranking leaves out no group that is better by over twice the bound"
     SETTLED = "A window settles once it is covered past its end, and no sooner"
     SINCE = "A query stays, and covers every window from the one that it asked for"
+    EDITS = "An edit of a query or the fleet is in every answer until the next, through any restore"
 
     LISTED = "Every excursion is listed once, as soon as it is covered"
     TRUE_RUNS = "An excursion begins with a warm reading, and those that are not withdrawn are exactly the true runs"
     WITHDRAWN = "One that is withdrawn ends where it starts, and its alert is resolved"
     IMPORTED = "Only history from before the founding makes one `imported`. It then is, and pages nobody"
+    IMPORT = "`tiertrack import` sends just what its file has, and succeeds exactly if all of that was taken"
+    RULE_EDITS = "Each version of a rule lists the runs of its time once, and a deleted rule leaves none open"
     IDS = "An excursion keeps its id, and its depot lists it under the same"
     EXPLAINED = "An excursion is explained only within a defrost and its grace, and then is"
     PAGED = "Every excursion that is not explained or imported pages, and nothing else does"
@@ -46,11 +51,14 @@ class Promise(Enum):
 
     ASK = "`ask` gives what SQLite does"
     RULES_TEST = "`rules test` gives the true runs"
+    READER = "The reader gives only what counted and its token may see, and all of that unless it says what it lacks"
+    READER_LATE = "The reader says so too if it lacks readings that were logged after the period, and have counted"
 
     VAULT = "The vault is `behind` while it is away, and then whole. With a whole one, a restore begins no epoch"
     EPOCH = "After any other restore, answers and nothing else are refused until an operator accepts that"
 
     REVOKED = "A revoked token stays revoked, after a restore too"
+    ENDS = "A token that ends is good until then, and no longer, at a depot that is cut off too"
     SCOPE = "A token with `--only` sees its own, and nothing of others"
 
 

@@ -3,13 +3,16 @@
 from collections.abc import Callable
 from dataclasses import replace
 
-from outside_check.fleet import DEPOTS, QUERIES, SENSORS
+from outside_check.fleet import DEPOTS, EDITED, QUERIES, SENSORS, TRIAL, VISIT, WARM
 from outside_check.judge import (
     Judge,
     archive,
+    debts,
+    edits,
     excursions,
     imports,
     notes,
+    reader,
     readings,
     restores,
     rows,
@@ -71,13 +74,14 @@ def last_list(record: Record) -> list[Json]:
 
 def probes_excursion(record: Record, *, explained: bool) -> Json:
     live = (it for it in last_list(record) if it["start"] > record.calls[0].sent and not it["withdrawn"])
-    return next(it for it in live if it["sensor"] == PROBE and it["end"] and it["explained"] == explained)
+    warm = (it for it in live if it["rule"] == WARM)
+    return next(it for it in warm if it["sensor"] == PROBE and it["end"] and it["explained"] == explained)
 
 
 def paged_and_withdrawn(record: Record) -> Json:
     alerts = Facts(record).alerts
     paged = (it for it in last_list(record) if it["id"] in alerts and not record.is_undone(alerts[it["id"]][-1][0]))
-    return next(it for it in paged if it["withdrawn"])
+    return next(it for it in paged if it["withdrawn"] and it["rule"] == WARM)
 
 
 def refusal_in_an_epoch(record: Record) -> Call:
@@ -96,6 +100,26 @@ def note_on_a_run_that_is_not_listed(record: Record) -> tuple[Json, Json]:
     entry = {"what": f"acknowledged local of {PROBE} under warm, which is not listed, for admin: unplaced"}
     record.answered("audit")[-1].reply.append(entry)
     return seen, entry
+
+
+def owing(record: Record) -> list[tuple[Json, Json]]:
+    """Each reply that has older windows, with each of its sources that owes."""
+    return [(call.reply, it) for call in record.answered("windows") for it in call.reply["sources"] if it["owed"]]
+
+
+def imports_that_succeeded(record: Record) -> list[Command]:
+    return [it for it in record.commands if it.words[0] == "import" and it.code == 0]
+
+
+def tries_of_the_first_visitor(record: Record, node: str) -> list[Call]:
+    name = record.answered("visitor")[0].body["name"]
+    return [call for call in record.calls if (call.purpose, call.node) == (name, node)]
+
+
+def empty_lacks(record: Record) -> None:
+    for call in record.answered("reader"):
+        if call.path.startswith("ask"):
+            call.reply["lacks"] = []
 
 
 def shift_figure(figure: Json, by: float) -> None:
@@ -359,9 +383,8 @@ def a_withdrawn_excursion_is_left_firing(record: Record) -> None:
 
 @breaks(Promise.IMPORTED, imports.judge)
 def a_misused_flag_hides_a_live_excursion(record: Record) -> None:
-    next(it for it in last_list(record) if DEPOTS[it["depot"]].misuses_history and not it["withdrawn"])["imported"] = (
-        True
-    )
+    standing = (it for it in last_list(record) if it["rule"] == WARM and not it["withdrawn"])
+    next(it for it in standing if DEPOTS[it["depot"]].misuses_history)["imported"] = True
 
 
 @breaks(Promise.IMPORTED, imports.judge)
@@ -492,3 +515,129 @@ def a_revoked_token_works(record: Record) -> None:
 @breaks(Promise.SCOPE, tokens.judge)
 def a_customer_sees_everything(record: Record) -> None:
     record.answered("customer")[0].reply = last_snapshot(record)
+
+
+@breaks(Promise.ENDS, tokens.judge)
+def a_root_takes_a_token_after_its_end(record: Record) -> None:
+    tries_of_the_first_visitor(record, "r1")[-1].status = 200
+
+
+@breaks(Promise.ENDS, tokens.judge)
+def a_depot_takes_a_token_after_its_end(record: Record) -> None:
+    tries_of_the_first_visitor(record, STEADY)[-1].status = 200
+
+
+@breaks(Promise.ENDS, tokens.judge)
+def tokens_end_five_seconds_early(record: Record) -> None:
+    for made in record.answered("visitor"):
+        for call in record.answered(made.body["name"]):
+            if call.sent > made.sent + (VISIT - 5) * 1000:
+                call.status = 401
+
+
+@breaks(Promise.SPACING, sources.judge)
+def reports_are_three_beats_apart(record: Record) -> None:
+    last_snapshot(record)["spacing"] = 6000
+
+
+@breaks(Promise.OWED, debts.judge)
+def a_debt_is_never_paid(record: Record) -> None:
+    last_source(record)["owed"] = owing(record)[0][1]["owed"]
+
+
+@breaks(Promise.OWED, debts.judge)
+def a_short_cut_is_owed(record: Record) -> None:
+    owed = owing(record)[0][1]["owed"]
+    owed[0] = owed[1] - 100_000
+
+
+@breaks(Promise.OWED, debts.judge)
+def a_window_that_is_owed_settles(record: Record) -> None:
+    for answer in owing(record)[0][0]["answers"]:
+        for row in answer["rows"]:
+            row["settled"] = True
+
+
+@breaks(Promise.BOUND, rows.judge)
+def a_row_does_not_say_that_it_lacks_what_is_owed(record: Record) -> None:
+    snapshot, source = owing(record)[0]
+    record.calls = [it for it in record.calls if it.purpose not in ("answers", "windows") or it.reply is snapshot]
+    for answer in snapshot["answers"]:
+        for row in answer["rows"]:
+            row["coverage"].pop(source["depot"], None)
+
+
+@breaks(Promise.LISTED, excursions.judge)
+def a_list_does_not_say_that_it_lacks_what_is_owed(record: Record) -> None:
+    for call in record.answered("excursions"):
+        call.reply.pop("lacking", None)
+
+
+@breaks(Promise.IMPORT, imports.judge)
+def a_file_is_read_in_the_wrong_zone(record: Record) -> None:
+    for item in imports_that_succeeded(record)[0].meant:
+        item["time"] += 3_600_000
+
+
+@breaks(Promise.IMPORT, imports.judge)
+def an_import_succeeds_without_a_row(record: Record) -> None:
+    imports_that_succeeded(record)[0].meant.append({"sensor": PROBE, "time": 1000, "value": 4})
+
+
+@breaks(Promise.IMPORT, imports.judge)
+def an_import_calls_everything_history(record: Record) -> None:
+    next(it for it in imports_that_succeeded(record) if "--history" in it.words).words.remove("--history")
+
+
+@breaks(Promise.EDITS, edits.judge)
+def an_edit_of_a_query_is_undone(record: Record) -> None:
+    answers = (it for call in record.answered("answers") for it in call.reply["answers"])
+    first = next(answer for answer in answers if answer["query"] == EDITED)
+    last_snapshot(record)["answers"].insert(0, first)
+
+
+@breaks(Promise.EDITS, edits.judge)
+def a_depot_keeps_another_home(record: Record) -> None:
+    for source in last_snapshot(record)["sources"]:
+        source["home"] = "h0"
+
+
+@breaks(Promise.EDITS, edits.judge)
+def a_sensor_that_was_added_is_forgotten(record: Record) -> None:
+    record.answered("sensors")[-1].reply["sensors"].clear()
+
+
+@breaks(Promise.RULE_EDITS, edits.judge)
+def a_new_rule_misses_a_depot(record: Record) -> None:
+    last_list(record)[:] = [it for it in last_list(record) if (it["rule"], it["depot"]) != (TRIAL, STEADY)]
+
+
+@breaks(Promise.RULE_EDITS, edits.judge)
+def two_versions_of_a_rule_both_list_a_run(record: Record) -> None:
+    last_list(record).extend([it for it in last_list(record) if it["rule"] == TRIAL])
+
+
+@breaks(Promise.RULE_EDITS, edits.judge)
+def an_excursion_outlives_its_rule(record: Record) -> None:
+    next(it for it in last_list(record) if it["rule"] == TRIAL and it["cut"] and not it["withdrawn"])["end"] = None
+
+
+@breaks(Promise.READER, reader.judge)
+def the_reader_leaves_out_a_reading(record: Record) -> None:
+    last = record.answered("reader")[-1]
+    last.reply = "\n".join(last.reply.splitlines()[:-1])
+
+
+@breaks(Promise.READER_LATE, reader.judge)
+def the_reader_leaves_out_what_came_late(record: Record) -> None:
+    empty_lacks(record)
+
+
+@breaks(Promise.READER, reader.judge)
+def the_reader_does_not_say_what_it_lacks(record: Record) -> None:
+    empty_lacks(record)
+
+
+@breaks(Promise.READER, reader.judge)
+def the_reader_shows_a_customer_everything(record: Record) -> None:
+    record.answered("reader")[-1].purpose = "customer's reader"
