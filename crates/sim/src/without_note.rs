@@ -6,6 +6,7 @@
 
 use anyhow::{Result, ensure};
 use tiertrack_depot::{Config, Depot};
+use tiertrack_protocol::debt::{Debt, Outage};
 use tiertrack_protocol::message::{DepotReport, DepotToHub, HubHeartbeat, HubToDepot, Welcome};
 use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::time::Duration;
@@ -40,8 +41,8 @@ impl World {
                 continue;
             }
             for &cursor in cursors.iter().step_by(cursors.len().div_ceil(most)) {
-                let with = answers(depot, depot.log().copy(), (*cursor, None), start)?;
-                let without = answers(depot, depot.log().copy_without_note(false), (*cursor, None), start)?;
+                let with = answers(depot, depot.log().copy(), (*cursor, None, false), start)?;
+                let without = answers(depot, depot.log().copy_without_note(false), (*cursor, None, false), start)?;
                 // Until a full disk has logged a change of profile, only its note has the former one to log with it.
                 let is_unheard =
                     depot.log().tip().facts.last_heard().map(|it| it.fleet) < depot.layout().map(|it| it.fleet);
@@ -53,14 +54,16 @@ impl World {
                 compared += u64::from(without.len() == 2);
 
                 // Saved totals can stand in for readings that are gone. They also spare the root events that it has had.
-                let bare = answers(depot, depot.log().copy_without_note(true), (*cursor, None), start)?;
+                let bare = answers(depot, depot.log().copy_without_note(true), (*cursor, None, false), start)?;
                 if bare.len() == 2 || depot.log().gaps().is_empty() {
                     // Events take up room in a step of a catch-up, so both are made to stop where the shorter did.
                     let until = reported_to(&with).zip(reported_to(&bare)).filter(|it| it.0 > it.1).map(|it| it.1);
-                    let again = |disk| answers(depot, disk, (*cursor, until), start);
-                    let both = match until {
-                        Some(_) => [again(depot.log().copy())?, again(depot.log().copy_without_note(true))?],
-                        None => [with, bare],
+                    // Their number also decides whether a debt is worth its cost, so if one owes, both are made to.
+                    let must_owe = debts(&with) != debts(&bare);
+                    let again = |disk| answers(depot, disk, (*cursor, until, must_owe), start);
+                    let both = match until.is_some() || must_owe {
+                        true => [again(depot.log().copy())?, again(depot.log().copy_without_note(true))?],
+                        false => [with, bare],
                     };
                     let [with, bare] = both.map(without_events);
                     ensure!(
@@ -78,7 +81,7 @@ impl World {
 fn answers(
     like: &Depot<Disk>,
     disk: Disk,
-    (cursor, until): (Cursor, Option<Time>),
+    (cursor, until, must_owe): (Cursor, Option<Time>, bool),
     start: i64,
 ) -> Result<Vec<DepotToHub>> {
     let config = like.config().expect("it is ready").clone();
@@ -89,6 +92,7 @@ fn answers(
         disk,
         now,
     )?
+    .owing_readily(must_owe)
     .with_notary(PretendKey::depot(&like.notary().name()));
     let heartbeat =
         HubHeartbeat { clock: now.mono, wall_offset: Some(now.wall_offset()), confirmed: -1, ..Default::default() };
@@ -141,6 +145,12 @@ fn reported_to(answers: &[DepotToHub]) -> Option<Time> {
     answers.iter().find_map(|it| if let DepotToHub::Report(report) = it { Some(report.cursor.time) } else { None })
 }
 
+fn debts(answers: &[DepotToHub]) -> Option<usize> {
+    answers
+        .iter()
+        .find_map(|it| if let DepotToHub::Report(it) = it { Some(it.cursor.debt.outages().count()) } else { None })
+}
+
 fn of_values(message: DepotToHub) -> Option<DepotToHub> {
     match message {
         DepotToHub::Opening { .. } | DepotToHub::Piece { .. } => Some(message),
@@ -161,10 +171,14 @@ fn without_marks(messages: &[DepotToHub]) -> Vec<DepotToHub> {
     messages
 }
 
+/// Owed runs are events too.
 fn without_events(mut messages: Vec<DepotToHub>) -> Vec<DepotToHub> {
     for message in &mut messages {
         if let DepotToHub::Report(DepotReport { excursions, .. }) | DepotToHub::Piece { excursions, .. } = message {
             excursions.clear();
+        }
+        if let DepotToHub::Report(DepotReport { cursor: Cursor { debt, .. }, .. }) = message {
+            *debt = debt.outages().map(|it| Outage { runs: (it.to, it.to), ..it }).fold(Debt::NONE, Debt::with);
         }
     }
     messages
