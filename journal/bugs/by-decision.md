@@ -229,6 +229,7 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 
 [Taking one depot's values out of a sum](../departures.md)
 
+- [A retired depot that turned up made a settled row inexact](a-retired-depot-unsettled-a-row.md)
 - [A break or a retirement waits for absent neighbours](break-waits-for-absent-neighbours.md)
 - [A depot with a new disk waited for ever for an absent neighbour](lost-disk-waits-for-neighbours.md)
 - [A retired depot's last window does not settle if no hub has its log](retired-depots-window-has-no-exact-value.md)

@@ -524,7 +524,11 @@ impl Session {
 
         let beat = self.tuning.beat;
         let beats = u32::try_from((Duration::between(old.time, time) + beat / 2) / beat).unwrap_or(u32::MAX);
-        let terms = |no: MeasureNo| (measures[no as usize].rule, self.slices[no as usize]);
+        let is_retired = layout.has_only_retired_sensors();
+        let terms = |no: MeasureNo| {
+            let rule = measures[no as usize].rule;
+            (rule, if is_retired && rule.every.is_some() { 0 } else { self.slices[no as usize] })
+        };
         let open = if layout.stale_after.is_quiet() {
             self.evaluator.open(fleet.max(self.latest_from))
         } else {

@@ -126,6 +126,12 @@ impl Layout {
         of_stays.chain(self.monitors.iter().map(|it| it.terms.version())).fold(self.sensors_version(), Version::max)
     }
 
+    /// Whether every sensor is retired, as a retired depot's are. No row waits for such a depot, so one that it adds to may have settled.
+    /// Its open windows therefore go up exactly.
+    pub fn has_only_retired_sensors(&self) -> bool {
+        self.sensors.iter().rev().all(|sensor| sensor.retired.is_some())
+    }
+
     pub(crate) fn sensors_version(&self) -> Version {
         self.sensors.iter().map(|sensor| sensor.retired.unwrap_or(sensor.added)).max().unwrap_or(0)
     }

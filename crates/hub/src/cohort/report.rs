@@ -113,6 +113,8 @@ impl Hub {
 
         let beats = if members.is_empty() { 0 } else { beats };
         let grant = |cell| allowances.grant(cell).saturating_sub(set_aside.get(&cell).copied().unwrap_or(0));
+        let exact = self.windowed_cells_of_retired_members();
+        let grant = |cell| if exact.contains(&cell) { 0 } else { grant(cell) };
         let terms = |cell| (allowances.rule(cell).expect("a member has a part in it"), grant(cell));
         let changes = stream.intervals.drifted(tuning.split, beats, &merged, terms);
         let is_back =
@@ -139,6 +141,12 @@ impl Hub {
             grant: allowances.honoured(),
             ack_now: self.members.values().any(awaits_this),
         })
+    }
+
+    fn windowed_cells_of_retired_members(&self) -> BTreeSet<Cell> {
+        let layouts = self.members.values().map(|member| &member.config().layout);
+        let measures = layouts.filter(|it| it.has_only_retired_sensors()).flat_map(|it| it.measures.iter());
+        measures.filter(|it| it.rule.every.is_some()).flat_map(|it| it.feeds.iter().map(|feed| feed.cell)).collect()
     }
 
     /// Makes the changes to this hub's copies that the root will make to its own.
