@@ -89,6 +89,10 @@ impl Scanner {
         &self.archive
     }
 
+    pub fn knows_no_sensor(&self) -> bool {
+        self.lives.is_empty()
+    }
+
     /// What the fleet has made of a sensor since it was this subject, in order.
     pub fn eras_from(&self, subject: &Subject) -> impl Iterator<Item = &Subject> {
         let life = self.lives.get(&*subject.sensor).into_iter();

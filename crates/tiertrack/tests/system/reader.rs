@@ -107,6 +107,27 @@ fn csv_that_lacks_some_of_its_period_is_given_only_when_it_is_asked_for_in_part(
 }
 
 #[test]
+fn an_old_period_is_in_doubt_while_a_depot_that_cannot_be_asked_has_readings_that_count_and_are_not_archived() {
+    let (mut network, [from, to]) = with_readings("1");
+    let (reader, archive) = (Reader::of(&network), network.folder().path().join("archive"));
+    let asked = [("sensor", "t1"), ("from", "0"), ("to", &to)];
+    reader.text("record", &asked);
+    // Hubs store only where they find the archive's id.
+    std::fs::rename(archive.join("id"), network.path("id")).unwrap();
+    std::fs::rename(archive.join("incoming"), network.path("incoming")).unwrap();
+    std::fs::write(archive.join("incoming"), "").unwrap();
+    let late = json!([{"sensor": "t1", "time": from.parse::<i64>().unwrap() - 86_400_000, "value": 9}]);
+    let logged_at = network.api("d1").post("/api/v1/readings", &late).unwrap()["through"].as_i64();
+    network.await_source("d1", "it has counted", |it| it["covered_to"].as_i64() >= logged_at);
+    ["h1", "h2", "d1"].into_iter().for_each(|node| network.kill(node));
+    std::fs::remove_file(archive.join("incoming")).unwrap();
+    ["id", "incoming"].into_iter().for_each(|name| std::fs::rename(network.path(name), archive.join(name)).unwrap());
+    network.await_source("d1", "it is stale", |it| it["stale"] == true);
+    let (status, why) = reader.refusal("record", &asked);
+    assert!(status == 409 && why.contains("d1 is out of reach"), "{status} {why}");
+}
+
+#[test]
 fn the_guides_example_gets_a_table_with_pandas() {
     let (network, [from, to]) = with_readings("1");
     let guide = std::fs::read_to_string(crate::documents::repository().join("docs/reader.md")).unwrap();
@@ -130,7 +151,7 @@ fn a_mistake_is_named_and_a_token_is_good_only_for_what_it_is_at_the_roots() {
         ("report", &[("depot", "d1"), ("max", "warm")], 400, "neither a number nor a label"),
         ("report", &[("sensor", "t9"), ("from", &from)], 404, "no sensor fits"),
         ("ask", &[("sql", "SELECT max(colour) FROM readings"), ("from", &from), ("to", &to)], 400, "colour"),
-        ("ask", &[("sql", "SELECT max(value) FROM readings")], 400, "--from"),
+        ("ask", &[("sql", "SELECT max(value) FROM readings")], 400, "not provided: from"),
         ("snapshot", &[], 404, "a reader has only"),
     ];
     for (route, parameters, expected, words) in mistakes {

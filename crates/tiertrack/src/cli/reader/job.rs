@@ -75,7 +75,11 @@ impl Route {
                 _ if options.contains(&&*name) => request.words.push(format!("--{name}={text}")),
                 _ => {
                     let names = Vec::from_iter(subject.iter().chain(options).copied()).join(", ");
-                    let format = if matches!(self, Route::Ask) { "format=json, " } else { "" };
+                    let format = match self {
+                        Route::Record => "logged=true, ",
+                        Route::Report => "",
+                        Route::Ask => "format=json, ",
+                    };
                     let fix = format!("`{name}={text}` means nothing here; give {names}, {format}or partial=true");
                     return Err(ApiError::bad_request(fix));
                 }
@@ -131,6 +135,9 @@ impl Job {
         match serde_json::from_str::<Outcome>(said.lines().last().unwrap_or_default()) {
             Ok(Ok(remarks)) => Ok((body, remarks)),
             Ok(Err((status, why))) => {
+                let why = ["from", "to", "zone", "every", "gap", "label"]
+                    .iter()
+                    .fold(why, |why, it| why.replace(&format!("--{it}"), it));
                 Err(ApiError::new(StatusCode::from_u16(status).map_err(ApiError::internal)?, why))
             }
             Err(_) if is_out_of_room(ended.status, &said) => Err(past(ByteSize(bytes).to_string())),

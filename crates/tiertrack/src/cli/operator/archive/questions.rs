@@ -94,8 +94,12 @@ impl Asked {
         let every = every.as_ref().map(|text| Every::parse(text, *zone)).transpose().map_err(Refusal::Mistaken)?;
         let question = Question { sql, period: past.period(*zone, every)?, every, zone: *zone };
         let answer = read(asker, async |scanner, progress| {
-            tiertrack_ask::ask(scanner, &question, |subject| asker.may_see(subject), progress).await
+            if !asker.is_at_terminal() && scanner.knows_no_sensor() {
+                return Ok(None);
+            }
+            tiertrack_ask::ask(scanner, &question, |subject| asker.may_see(subject), progress).await.map(Some)
         })?;
+        let answer = answer.ok_or_else(|| Refusal::NotYet("the archive does not have the fleet yet".into()))?;
         Ok(Table { answer, period: question.period, zone: *zone, own_column: every.map(|_| "window") })
     }
 }
@@ -219,6 +223,7 @@ fn remark_on(asker: &Asker, findings: &Findings, period: &Range<Time>) -> anyhow
     shortfalls::tell_of(asker, &findings.depots);
     remark_on_readings(asker, findings);
     uploads::tell_of_fleet(asker, findings);
+    uploads::tell_of_depots_away(asker, &findings.depots)?;
     shortfalls::tell_of_labels(asker, &findings.unlabelled)?;
     block_on(async {
         let archive = Archive::open(&asker.location)?;

@@ -44,7 +44,7 @@ pub fn run(Args { asked, archive, client }: Args) -> anyhow::Result<()> {
 impl Asked {
     pub fn write(&self, asker: &Asker, out: impl Write) -> anyhow::Result<()> {
         let (Asker { archive, .. }, sensor, given) = (asker, &self.sensor, self.period.read()?);
-        let (period, homes) = (given.range()?, homes(asker, std::slice::from_ref(sensor)));
+        let (period, homes) = (given.range()?, homes(asker, std::slice::from_ref(sensor))?);
         let is_in_fleet = !homes.is_empty();
         block_on(async {
             let is_narrowed = !asker.only().is_all();
@@ -100,7 +100,7 @@ impl Asked {
                 }
             }
             shortfalls::tell_of(asker, &depots);
-            Ok(())
+            tokio::task::block_in_place(|| uploads::tell_of_depots_away(asker, &depots))
         })
     }
 }

@@ -1,9 +1,11 @@
 //! Whether a gap in the archive is one in the depot's log too. The archive knows how far it has that log, and not which times a later upload has.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
-use tiertrack_archive::Findings;
+use tiertrack_archive::{Findings, Shortfall};
 use tiertrack_protocol::inquiry::{History, LONGEST_HISTORY};
 use tiertrack_query::Time;
 
@@ -54,6 +56,30 @@ pub fn are_filled(asker: &Asker, sensor: &str, gaps: &[Range<Time>]) -> Vec<Fill
         ));
     }
     found
+}
+
+/// Names those of these depots that cannot be asked, though some of what has counted there is not archived. That may be readings of any age.
+/// The commands leave this out, since they must work with any root or none.
+pub fn tell_of_depots_away(asker: &Asker, depots: &BTreeMap<Arc<str>, Shortfall>) -> anyhow::Result<()> {
+    let Some(root) = asker.root.as_ref().filter(|_| !asker.is_at_terminal() && !depots.is_empty()) else {
+        return Ok(());
+    };
+    let named = depots.keys().filter(|_| depots.len() <= MOST_SENSORS).map(|it| format!("&depot={}", escape(it)));
+    let (path, mut after) = (format!("/api/v1/sources?limit=5000{}", String::from_iter(named)), String::new());
+    loop {
+        let page = root.get(&format!("{path}{after}"))?;
+        for source in page["sources"].as_array().into_iter().flatten().filter(|it| it["stale"] == true) {
+            let [archived_to, covered_to] = ["archived_to", "covered_to"].map(|it| source[it].as_i64().unwrap_or(-1));
+            if let Some(depot) =
+                source["depot"].as_str().filter(|it| archived_to < covered_to && depots.contains_key(*it))
+            {
+                let times = stretch((archived_to, covered_to));
+                asker.lack(format!("{depot} is out of reach, and what it logged {times} is not archived yet. That may have late readings."));
+            }
+        }
+        let Some(next) = page["next"].as_str() else { return Ok(()) };
+        after = format!("&after={}", escape(next));
+    }
 }
 
 /// The same for the sensors with the longest waits in a scan. It also names those that it has been told nothing of.

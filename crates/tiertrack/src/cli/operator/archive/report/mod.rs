@@ -86,7 +86,7 @@ pub fn page(Asked { subject, period, gap }: Asked, asker: &Asker) -> anyhow::Res
     let gap = gap.map(|gap| gap.as_millis() as Millis);
     let sight = asker.root.as_ref().map(Sight::of).transpose().context("cannot get the excursions from the root")?;
     let sight = sight.unwrap_or_default();
-    let (opened, homes) = (&asker.archive, homes(asker, subject.sensors_without_fleet()));
+    let (opened, homes) = (&asker.archive, homes(asker, subject.sensors_without_fleet())?);
     let in_fleet = Vec::from_iter(homes.keys().cloned());
     let waiting = spinner("Reading the archive");
     let report = block_on(async {
