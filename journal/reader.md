@@ -27,6 +27,18 @@ A request's parameters become the words of its command, and the same parser read
 - **The tutorial takes the first URL in `nodes.json` for the root's, and the last for the depot's.** A `reader` before or after `nodes` would break one of them. It comes first, with its `command` ahead of its `http`, and that command names a root.
 - **A process that is refused memory can hang** and not end. The test of the limit waited 30 s for a reply. With `RUST_BACKTRACE` set, the failure itself asks for memory. A job now has no backtraces, and aborts at any panic.
 
+## Late readings
+
+The outside check found the reader calling a period whole while late readings of it had counted and were not archived. Three ways in are closed: a depot that cannot be asked, an archive with no fleet yet, and a root that fails during a request.
+[The rest is open](../docs/known-issues/wrong/the-reader-can-leave-out-late-readings-in-silence.md), as it is for the commands.
+
+| Option | Why not |
+|---|---|
+| Wait until the archive has all that had counted when the request came | It is exact, and every request would take 10 to 80 s |
+| 409 whenever `archived_to` is behind `covered_to` | It always is |
+| A cursor gives the oldest time that was logged past `archived_to` | In a fleet with 5% of readings up to 30 days late, that changes with most reports, and every month would be in doubt |
+| **The plan:** ask each hub whether its copy past `archived_to` has readings of these sensors and times, and have it store those at once | It is exact and uses no depot's link. It needs a new message, and came too late for this release |
+
 ## Not built
 
 A site that is offline does not yet show its last values from its hub's copy. The reader is a module of the program and no crate, since the commands that it shares are.
