@@ -167,8 +167,8 @@ impl<'a, L: Log> Judge<'a, L> {
         let may_have_crossed = reach > 0
             && !(self.origin.waives(Doubt::Move) || self.origin == Origin::Checked)
             && self.depot.may_repeat_across_move(incoming, across);
-        let placed =
-            self.number(incoming, number).map(|(no, doubt)| (no, doubt.or(may_have_crossed.then_some(Doubt::Move))));
+        let placed = self.number(incoming, number, stamping.and_then(|it| it.stamp.age().waited_from()));
+        let placed = placed.map(|(no, doubt)| (no, doubt.or(may_have_crossed.then_some(Doubt::Move))));
         let is_kept =
             || numbers.iter().any(|&no| self.depot.pending.within(no, time..=time).any(|it| it.value == value));
         // The value that is pending is not known to be the first, while this one may have counted out of sight.
@@ -204,7 +204,12 @@ impl<'a, L: Log> Judge<'a, L> {
     }
 
     /// The number to log a new reading under, and any doubt that a move casts on it.
-    fn number(&self, incoming: Incoming, own: Option<SensorNo>) -> Result<(SensorNo, Option<Doubt>), Verdict> {
+    fn number(
+        &self,
+        incoming: Incoming,
+        own: Option<SensorNo>,
+        waited_from: Option<Time>,
+    ) -> Result<(SensorNo, Option<Doubt>), Verdict> {
         if let Some(own) = own.filter(|_| self.origin == Origin::Checked) {
             return Ok((own, None));
         }
@@ -235,6 +240,9 @@ impl<'a, L: Log> Judge<'a, L> {
             }
             // The log may have yet to hear of the last number.
             Place::Pending(last, doubt) => Ok((own.unwrap_or(last), Some(doubt))),
+            Place::Gone(_) if self.origin == Origin::Broker && self.depot.may_predate_move(incoming, waited_from) => {
+                Ok((numbering.all_of_name(incoming.sensor).last().copied().unwrap_or(0), Some(Doubt::Left)))
+            }
             Place::Gone(depot) => {
                 Err(rejected(Reason::RetiredSensor, format!("this sensor has moved to depot {depot}")))
             }

@@ -379,6 +379,8 @@ pub const RELAY_TIMEOUT: Duration = secs(20);
 pub const RELAY_RETRY: (Duration, Duration) = (secs(1), secs(16));
 /// A moved sensor's old depot waits this long for its broker's queue, or for more of it. What comes later is passed on to the new depot.
 pub const RELEASE_WAIT: Duration = secs(20);
+/// A reading may be dated a minute ahead, and a clone or an image that has yet to link goes on taking them.
+pub const TAKEN_AFTER_RELEASE: Duration = secs(600);
 /// A depot that has not given a history by then may be dead, so the archive is asked too.
 pub const ASK_ARCHIVE_AFTER: Duration = secs(2);
 

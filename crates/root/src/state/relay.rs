@@ -7,12 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_protocol::message::RootToHub;
 use tiertrack_protocol::relay::{Body, CoveredLog, Parcel, Relayed};
-use tiertrack_query::{DepotId, HubId, Millis, SensorNo, Stay, Time};
+use tiertrack_protocol::timing::TAKEN_AFTER_RELEASE;
+use tiertrack_query::{DepotId, HubId, SensorNo, Stay, Time};
 
 use super::State;
-
-/// A reading may be dated a minute ahead, and a clone or an image that has yet to link goes on taking them.
-const TAKEN_AFTER_RELEASE: Millis = 600_000;
 
 impl State {
     pub(super) fn relay(&mut self, hub: HubId, messages: Vec<(DepotId, Relayed)>) {
@@ -90,7 +88,10 @@ impl State {
         let Body::Pass(parcel) = body else { return body };
         let stays = BTreeMap::from_iter(self.stays_at(from, &parcel));
         let released_at = |name| self.released_at(from, stays.get(name)?.left.as_ref()?.version);
-        let limits = parcel.names.iter().map(|name| released_at(name).map_or(Time::MAX, |at| at + TAKEN_AFTER_RELEASE));
+        let limits = parcel
+            .names
+            .iter()
+            .map(|name| released_at(name).map_or(Time::MAX, |at| at + TAKEN_AFTER_RELEASE.as_millis()));
         let limits = limits.collect();
         Body::Passed(parcel, limits)
     }

@@ -59,7 +59,7 @@ fn door_moves(is_shared: bool, off_broker: Option<usize>, cut_off: Option<usize>
         }
         scene.run_for(3000).and_then(|()| scene.apply(all_at(Some((depot, 0))))).unwrap();
     }
-    // The old depot stops waiting for its broker after a while, and then rejects what that has.
+    // The old depot stops waiting for its broker after a while.
     scene.off_broker.take_if(|it| *it == 0);
     // What the old depot passes on may come before the new one has its queue.
     scene.act(Action::Mend { node: Node::Depot(0) }).and_then(|()| scene.run_for(20_000)).unwrap();
@@ -502,8 +502,39 @@ fn a_queue_is_waited_for_afresh_at_each_move() {
     scene.off_broker = Some(0);
     for (way, rest) in [(Way::Timed, 15_000), (Way::Untimed, 10_000)] {
         swing(&mut scene, 1, 500);
+        if way == Way::Untimed {
+            scene.send(Way::Changes, 1, scene.now());
+            scene.change(|it| it.devices[Way::Changes as usize] = Some((1, 0))).unwrap();
+        }
         scene.change(|it| it.devices[way as usize] = Some((1, 0))).and_then(|()| scene.run_for(rest)).unwrap();
     }
     scene.finish().unwrap();
-    assert_eq!(tally(&scene), (4, 0));
+    assert_eq!(tally(&scene), (5, 0));
+    assert_eq!(counted_in(&scene.world, 0, scene.world.sites[0].log()).unwrap().len(), 1, "it was passed on");
+}
+
+/// A door opens and shuts before its move and after it. The old depot is away from its broker until so long after the move.
+fn queue_comes_after_the_release(is_shared: bool, away_for: Millis) {
+    let mut scene = sharing(false);
+    (scene.shares_untimed, scene.off_broker) = (is_shared, Some(0));
+    swing(&mut scene, 1, 2000);
+    scene.apply(all_at(Some((1, 0)))).and_then(|()| scene.run_for(5000)).unwrap();
+    swing(&mut scene, 1, 2000);
+    scene.run_for(away_for).and_then(|()| scene.come_to_rest()).unwrap();
+    if !is_shared {
+        accept(&mut scene.world);
+    }
+    scene.finish().unwrap();
+    assert_eq!(tally(&scene).0, 4, "a queue is rejected");
+}
+
+#[test]
+fn a_queue_without_times_is_passed_on_though_it_comes_after_the_release() {
+    [true, false].into_iter().for_each(|is_shared| queue_comes_after_the_release(is_shared, 60_000));
+}
+
+#[test]
+#[should_panic(expected = "a queue is rejected")]
+fn known_issue_a_queue_without_times_is_rejected_ten_minutes_after_a_move() {
+    queue_comes_after_the_release(false, 600_000);
 }

@@ -66,13 +66,13 @@ pub fn counted(network: &Network) -> [u64; 2] {
     [0, 1].map(|depot| snapshot["sources"][depot]["readings"].as_u64().unwrap())
 }
 
-/// The message without a time is dated on arrival, and so after the move.
+/// The message without a time is dated on arrival, and so after the move. It may have waited since before that.
 #[test]
 fn a_queue_that_a_depot_gets_only_after_it_has_reported_the_move_is_passed_on() {
     let (network, _broker) = queue_while_the_fridge_leaves(Some("d2"));
     let letters = after_messages(&network, "d1", 2).1;
-    assert!(letters.len() == 1 && letters[0]["reason"] == "this sensor has moved to depot d2", "{letters:?}");
-    assert_eq!(counted(&network), [0, 1]);
+    assert!(letters.is_empty(), "{letters:?}");
+    assert_eq!(counted(&network), [0, 2]);
 }
 
 /// It is off during the move, and its queue is far more than the broker sends ahead of acknowledgements.
