@@ -68,6 +68,9 @@ A disk was lost only once a hub had its log. Imports were of the last minute, to
 
 In the first three, the script's imports went to the wrong address, and were refused.
 
+`the_old_depot_takes_its_queue…` had failed once under load. It gave 12 s for a pending reading to count, to show that the old depot had not waited out its broker. In 34 runs the release was logged within a second of that clock's start, or before it.
+But the reading took 3 to 11.8 s, in steps: the new depot's checks are refused until the release, and it doubles its rest after each. So the test timed the wrong thing, and now reads the release from the log. The failure itself did not come again in 110 runs.
+
 ## The simulator's messages
 
 A third of its seeds now share a broker for messages without times too. Of the first 700, four then failed.

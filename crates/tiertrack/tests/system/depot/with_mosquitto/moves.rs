@@ -1,5 +1,7 @@
 //! Sensors that move between depots, which may share a broker.
 
+use tiertrack_query::Record;
+
 use super::*;
 
 /// Changes the depot of `fridge/temperature`, or retires it.
@@ -88,10 +90,14 @@ fn the_old_depot_takes_its_queue_before_it_reports_the_move() {
     network.await_source("d2", "is past the move", |source| source["covered_to"].as_i64() > Some(time + 1500));
     network.restart("d1");
     assert!(after_messages(&network, "d1", 3001).1.is_empty());
-    // It has not waited out the time that a broker is given.
     let start = now();
     network.api("d2").post(READINGS, &json!([reading("fridge/temperature", T - 1, 0)])).unwrap();
-    assert!(counted(&network) == [3000, 2] && now() - start < 12_000);
+    assert_eq!(counted(&network), [3000, 2]);
+    network.kill("d1");
+    let log = tiertrack_log::DiskLog::open(&network.node("d1").data).unwrap();
+    let mut batches = log.reader().scan(-1, i64::MAX).unwrap().map(Result::unwrap);
+    let release = batches.find(|it| it.others.iter().any(|it| matches!(it, Record::Release(_)))).unwrap();
+    assert!(release.logged_at - start < 10_000, "it has waited out the time that a broker is given");
 }
 
 #[test]
