@@ -161,6 +161,7 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 
 [A log with damaged or trimmed readings](../damaged-logs.md)
 
+- [An offered reading was logged inside a range that was listed as lost](an-offered-reading-was-logged-in-a-lost-range.md)
 - [Damage around a lost range reset a depot much later](damage-around-a-lost-range.md)
 - [Damage at the end of the log was not listed](damage-at-the-end-unlisted.md)
 - [Damage that began at a covered seal hid a loss](damage-from-a-covered-seal.md)

@@ -271,8 +271,10 @@ impl<L: Log> Depot<L> {
         // A log time in a cut is listed as lost unless it has readings again, so only its own may take it.
         let cuts = self.known_cuts.iter().filter(|_| logged_at != own_time);
         let logged_at = cuts.fold(logged_at, |at, cut| if cut.after < at { at.max(cut.to + 1) } else { at });
-        // Nothing that counts may be in a range that is listed as lost.
-        let lost = self.log.tip().facts.lost.iter().filter(|it| it.1 <= self.clock.at(now).max(own_time).max(free));
+        // Nothing that counts may be in a range that is listed as lost. Just after a start, one runs ahead of the clock to the end of the lease.
+        let promised = if let Standing::Offering(offering) = &self.standing { offering.promised } else { -1 };
+        let present = self.clock.at(now).max(own_time).max(free).max(promised);
+        let lost = self.log.tip().facts.lost.iter().filter(|it| it.1 <= present);
         let logged_at = lost.fold(logged_at, |at, it| if it.0 <= at { at.max(it.1 + 1) } else { at });
         let before = self.log.tip().mark.count;
         let apart = apart.map(|origin| (origin, Vec::from_iter(pending(origin))));
