@@ -80,6 +80,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Readings that arrive out of order](back-fill.md): an earlier design, which was not built
 - [A second copy of every reading](archive.md)
 - [A depot's memory is mostly code](footprint.md)
+- [How fast a depot takes readings](intake-speed.md)
 - [Choices that must come out the same when a request is sent again](dating-before-intake.md)
 - [Telling a broker's copies from messages](mqtt-copies.md)
 - [What Telegraf and Mosquitto really do](telegraf-and-mosquitto.md)
