@@ -65,8 +65,10 @@ A disk was lost only once a hub had its log. Imports were of the last minute, to
 |---|---|---|---|---|---|
 | Shared | 5 | 1,232 | 345 | 0 | 8, since [a second move had no wait](../bugs/a-second-move-had-no-wait-for-the-broker.md) |
 | Its own | 4 | 1,008 | 24 | 0 | 0 |
+| Shared, after the fixes | 2 | 425 | 74 | 0 | 0 |
+| Its own, after the fixes | 2 | 580 | 10 | 0 | 0 |
 
-In the first three, the script's imports went to the wrong address, and were refused.
+In three of the first nine, the script's imports went to the wrong address, and were refused.
 
 `the_old_depot_takes_its_queue…` had failed once under load. It gave 12 s for a pending reading to count, to show that the old depot had not waited out its broker. In 34 runs the release was logged within a second of that clock's start, or before it.
 But the reading took 3 to 11.8 s, in steps: the new depot's checks are refused until the release, and it doubles its rest after each. So the test timed the wrong thing, and now reads the release from the log. The failure itself did not come again in 110 runs.
