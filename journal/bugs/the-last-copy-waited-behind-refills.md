@@ -45,6 +45,7 @@ It took a depot's log at the close for all that had counted, unless there was a 
 ending under 30 s before the depot's disk was lost, with that batch not yet archived. Only such batches may be missing from the archive, and only if `unarchived` names them. **So the first run would still fail,** as it should.
 
 All five runs also failed for d0015, whose [hole is the plan's](../runs/the-harsh-run-traced.md#the-hole-of-seed-14). It waited for the archive before it broke, and took readings meanwhile that then turned pending. Both are as documented, and the checker now knows of them.
+A sixth run, under the new checker, failed only for lateness: d0034 was stale for 2 s after a clone's turn, and d0015 [was archived late](../../docs/known-issues/stuck-or-late/a-depot-is-archived-late-after-a-break.md).
 
 ## The missing alarm
 

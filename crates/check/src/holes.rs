@@ -65,7 +65,7 @@ impl Case<'_> {
         let (hole, unarchived) = last.map_or((None, None), |it| (it.hole, it.unarchived));
         let is_before_break = |at: Ms| breaks.iter().any(|it| it.has_in_hole(at));
         let is_destroyed = |at: Ms| is_in(hole, at) && self.may_have_no_copy(at);
-        if let Some((from, to)) = hole.filter(|it| breaks.iter().all(|broke| broke.at != it.1 + 1))
+        if let Some((from, to)) = hole.filter(|it| breaks.iter().all(|broke| broke.at != it.1))
             && !log_times.iter().any(|&at| is_destroyed(at))
         {
             found.add(Kind::Copy, to, || format!("{} has a hole from {from} to {to} for no reason", self.name));

@@ -20,6 +20,7 @@ fn found_after_a_break(doctor: impl FnOnce(&mut Run)) -> Vec<Kind> {
         run.sent[3].log = Some(log_without(&run.sent[3], 0..=94));
         for source in run.frames.iter_mut().map(|frame| &mut frame.sources[3]) {
             source.copied_to = Some(source.covered_to.map(|to| if to > RESET_AT { to } else { to.min(at(91)) }));
+            source.hole = source.broke_at.map(|at| (0, at));
         }
         doctor(run);
     })
