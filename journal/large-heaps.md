@@ -12,7 +12,7 @@ They are of `fleet_costs` on the national fleet, and of `scale --workload nation
 |---|---|
 | Coding the catalog for a snapshot, a digest or the vault | **0.27 s,** on a thread that nothing waits for |
 | Decoding it at a restart | 0.7 s, of 17.5. Nearly all the rest is compiling |
-| glibc's allocator | A fifth of a calm leader, and as much of a restart or a trial |
+| glibc's allocator | About a fifth of a calm leader, a restart or a trial |
 | One trim of the heap | 49 to 235 ms in a root with no hubs. It locks each of the eight heaps in turn |
 | Hashing every layout for its warrant, at any edit | 2.8 s, against 0.9 s for the signatures |
 | A store's whole config after a relabel | 3 to 12 ms at each end of the root's link, and one link codes one at a time |
@@ -34,19 +34,21 @@ One root with the national fleet and no hubs, on 8 threads, with the two program
 | The allocator alone, one run | 24.3 → 18.5 | 3.4 → 2.4 | 5.2 → 2.8 | 1,467 → 1,596 |
 | Before, three runs | 25.1, 24.2, 22.4 | 3.4, 3.8, 3.6 | 4.3, 4.0, 4.1 | 1,443 to 1,497 |
 | After | 20.8, 22.1, 18.1 | 2.5, 2.4, 2.9 | 2.9, 2.5, 2.5 | 1,645 to 1,681 |
-| Floor: compiling what has changed, once | 12 | 0.3 | 0.7 | |
+| Floor, estimated: compiling what has changed, once | 12 | 0.3 | 0.7 | |
 
 It costs 13% more memory, and 20% at the peak of an edit.
 
 ## The smaller changes
+
+None was timed by itself. Each figure is that part's share in the profile before it. [Together with the allocator](where-the-time-goes.md#the-present-table), the largest hub's main thread went from 1.2 to 0.8 ms a report, on other hosts.
 
 | Change | What it spares |
 |---|---|
 | A layout's signed hash has its measures in a part of their own, and a root keeps that hasher's state | After a change of fleet, no measure of an untouched depot is hashed. After a new query, only its own are, unless it is an old one's twin. A root that has not yet signed for a depot hashes all of it once |
 | A hub looks for each measure's ancestor in its old place first | A table of every cell for each amended member, which was 45% of what its main thread did to take up a query |
 | An amendment with no measures leaves the old ones as they are | Sorting and renumbering them, at hub and depot, after each change of fleet |
-| A large hub merges its groups' totals in halves, on its workers | Most of `Subtotals::totals` on its main thread |
-| A config's coder compares no empty names | 9% of coding a store's config, and 15% of decoding it. `memcmp` is very slow on a dangling pointer with AVX-512 |
+| A large hub merges its groups' totals in halves, on its workers | Merging them on its main thread. `Subtotals::totals` was 22% of that in the first profile, and is 8% |
+| A config's coder compares no empty names | 6% of coding a relabelled store's config, and 15% of decoding it. The time was in `memcmp`, which we take to be slow on a dangling pointer with AVX-512 |
 | A root opens its log beside its snapshot | The shorter of the two. The log is read, written again and synced |
 
 **A sum of hashes would have followed any change,** as the digest does. But a forger can choose many measures, and sums of many hashes are easily matched.

@@ -1,35 +1,72 @@
 # Where the time goes in the national fleet
 
+**Edits now make nobody stale, and no root is what a recovery waits for. What is left is the second-largest hub, whenever its host takes its cores away, and a root's replay of its log.**
+No answer that we checked was wrong. [The first profile](#the-first-profile), of 04790c65, follows the present table. Most of the changes since were made from it.
+
+## The present table
+
+**The question for many machines.** With [another allocator and cheaper edits](large-heaps.md), which targets are met? And who had turned stale in edits? Their counts were near both the stores of the largest hub (477) and those of one machine (417),
+whose depots all save their new configs to one disk at once. One machine can run neither the whole fleet nor a disk for each part of it.
+
+The build is be8ba250 with the changes of that entry. [The set-up](#the-set-up) is as before, with a vault and no archive, but on 272 cores for 25 minutes: 15 machines had 2,000 depots each, and **7 of those kept their depots' folders in memory.**
+Hosts stole 12% of the hubs' machines and 15% of the depots' on average, and up to two thirds of one for minutes. Each figure is one trial.
+"Before" is the same on a slightly earlier build, with 12 machines of depots and other hosts. Its records were not kept. So **a difference may be the rig's,** and only [the counts of processor time](large-heaps.md#the-allocator) are like for like.
+
+| | Floor | Target | Before | Now | What was waited for |
+|---|---|---|---|---|---|
+| Founding, s | 15 | 60 | 44 | 39 | Reading the files, on one thread |
+| Calm: lag, typical / slowest 1%, s | 1.2 / 2.5 | 3 for the 1% | 2.76 for the 1% | 1.69 / 2.95 | The beat. Ingress was 51 to 55 kB/s, and the leader had 1.0 cores and 3.4 GB |
+| h001's main thread: cores; ms for each store's report | 0.3 ms | 0.25; 0.6 | 1.2 ms | 0.19; **0.8** | A third makes its own report, and a fifth checks signatures. Its workers take 0.64 cores more |
+| The leader dies: half / last, s | 0.9 | 3 | 2.9 | 1.1 / 2.6, none stale | The two largest hubs' syncs |
+| A root restarts, s | 3 | 15 | 16.2 | 11.7, and **16.6** for the last leader, after 15 s away | 9 s to open its state, and the rest to rejoin and replay |
+| A query is added: answered, s | 0.3 | 1 | 1.2; 2.4 | 0.99; **1.68** | 0.57 and 0.99 s to try it, and 0.39 and 0.51 s to do the same again |
+| ... depots that turn stale | | 0 | 379; 0 | 0; 0 | |
+| 1,000 sensors are relabelled: answered, s | 0.3 | 2 | 3.4; 4.3 | 1.48; 1.85 | 1.3 and 1.4 s to try it, and 0.16 s to make it |
+| ... depots that turn stale | | 0 | 773; 447 | 0; 0 | It was in force at half of the stores in 4.5 s, and at all in 9.3 |
+| Stores that move in the 12 s after those four edits | | 0 | | **45, 137, 46 and 64** | Four in five were on the 8 machines with a shared disk |
+| h001 dies: half / 90% / last, s | 0.7 | 3 for 99.9%, 6 for the last | 7.3 | 1.5 / 2.5 / **4.7,** none stale | The last 48 all went to h002, whose machine had 51% stolen. It took three adoptions |
+| ... its stores are home, s | 17 | | 80 | 78 | It was given them in small rounds, probably since it had been overloaded at the start, under 5 minutes earlier |
+| A third return after 2 minutes: half / 90% / last, s | 2.7 | 10 | 12.6 | 7.2 / 10.7 / **17.2** | Their own machines were full. 107 of the last 166 were h002's |
+| ... others that turn stale | | 0 | 343 | **239** | 238 were h002's. Its machine had 64% stolen, and it was twice called silent |
+
+Once, with no fault, 14 stores turned stale within 5 s. All were on one machine, which had half of its cores stolen and none idle. h001's clinics were still going home during the first restart and the first two edits.
+
+**An unplanned fault.** A mistaken command of ours killed both followers at once, near the end. No root spoke for 22 s, every store was stale, and all but one were current about 10 s after the roots were.
+But the fleet was not calm again in the two minutes that were left, and that showed a fault. A hub goes back to its own root a minute or two after it has had to leave it. The root gave any hub 1.25 s to answer the first sync on a link,
+and h001 and h002 took 1.3 to 2.3 s to get and read theirs. So three times one was called silent and lost all its stores, and that again took it from its own root.
+The time now [grows with the sync](../crates/protocol/src/timing.rs), by 250 ms for 300 members. A dead hub's watchers still have it probed as soon as before. **That has a test, but has not run at this size.**
+Signs of life on the new link would need no estimate, but the hub does not know that the link is active until it has read the sync.
+
+**What was checked.** Of 600 depots and 5.8 million readings: 17,934 counts, 174,436 values, 55,017 open windows and 69,590 settled ones. None was wrong, none was lost, and no coverage went back. 763 readings were not yet covered when we ended the run.
+The sampled depots were all on three machines. Rows of several depots, relabelled depots, excursions and hubs' copies were not checked.
+
+**Wrong guesses.**
+
+- **That a snapshot at the leader made others stale in a return.** This time no root was silent for over 0.33 s, and the stale depots were one hub's.
+- **That the fallback hub's delay was the protocol's.** The other seven were done in 2.5 s. But the lists do give the second-largest hub as many guests as any other.
+
+**What is left, in order.**
+
+1. **A large hub on a shared host.** Each report waits for all eight parts of several passes over its members, so one stolen core holds up the step. h002's workers waited for a core ten times as long as they ran.
+   Of h001's workers' time, 22% goes on every member's ceilings and 15% on every store's offers, which seldom change.
+2. **A root's replay.** A profile of a restart, which slowed it, had 1.8 s of decoding on one thread, 3 s of compiling on all, 2 s for groups and totals, and over 7 s of applying on one. [The catalog's part of a snapshot](large-heaps.md#what-the-profiles-showed) is what keeps them rare.
+3. **A query is worked out twice,** and copies every depot's outline each time.
+4. **A relabel sends each touched store its whole config,** and the store opens a new session.
+
+The time in the roots' events was 2.7 s slow for nine minutes after the founding, as it was in an earlier run. Coverage was not.
+
+## The first profile
+
 **No machine is full, and next to no time goes on sending or on disks. The fleet waits for single threads, and then for the moves that their delays cause.**
 A hub that misses one report loses its depots. Each move costs the root and two hubs more work, and more of the traffic limit, which delays other hubs.
 So every fault took several times its limit, and after a third of the depots had been away for two minutes the fleet needed eight more, and another leader, to be nearly calm. The machines were shared, which added to all of it. No answer that we checked was wrong.
-[The bottlenecks](#the-bottlenecks-in-order) are at the end.
+[Its bottlenecks](#the-bottlenecks-in-order) are at the end.
 
 **The question for many machines.** With the vault in the path of every command, at the full size and at peak: how long does each phase of the main job take beside its limit,
 and is that time spent computing, sending, on disk or waiting? One machine cannot say. The whole fleet is 30,103 processes, and
 [32 cores were full](runs/national.md) in every recovery, so the times were the rig's.
 
-## The run after those changes
-
-A later build of 0.6.0 ran once more in the same way. Its records were not kept, so these figures are all that there is. Each is one trial, on hosts that stole cores.
-
-| | Target | Measured |
-|---|---|---|
-| Founding | 60 s | 44 s |
-| Lag p99, calm | 3 s | 2.76 s |
-| The leader dies | 3 s | 2.9 s |
-| A root restarts | 15 s | **16.2 s** |
-| A query is added; depots that turn stale | 1 s; none | **1.2 s; 379.** Again, **2.4 s;** none |
-| 1,000 sensors are relabelled | 2 s; none | **3.4 s; 773.** Again, **4.3 s; 447.** Most of the time was the leader's own work |
-| A third return after 2 minutes; others that turn stale | 10 s; none | **12.6 s; 343,** perhaps by a snapshot at the leader |
-| The largest hub dies | 3 s for 99.9% | **7.3 s,** held up by one fallback hub |
-| Its depots are home | | 80 s, from 47 |
-| That hub's main thread, for each report | 0.6 ms | **1.2 ms** |
-
-**The next question for many machines.** With [another allocator and cheaper edits](large-heaps.md), which of those rows are met? And who turns stale in an edit? The counts are near both the stores of the largest hub (477) and those of one machine (417),
-whose depots all save their new configs to one disk at once. One machine cannot tell those apart, since it can run neither the whole fleet nor a disk for each part. So about half of the depots' machines will keep their depots' folders in memory.
-
-## The set-up
+### The set-up
 
 Commit 04790c65, as a release build with frame pointers: 30,000 depots, 100 hubs, 7 million sensors, 1,003 queries, 50 rules, a limit of 200 kB/s, and the peak load of about 260,000 readings a second.
 [The lab's commands](../docs/lab.md#a-large-fleet-on-many-machines) ran it on 252 cores of virtual AMD EPYC machines, for 31 minutes.
@@ -40,7 +77,7 @@ Depots' links had a round trip of 135 to 165 ms and lost 1% each way. Hubs were 
 - **There was no archive.** [The first run](#the-first-run) had one.
 - **Only the phases up to the third's return began from calm,** or nearly. The column "Before" says how the others began. Each figure is one trial.
 
-## The table
+### The table
 
 Times are seconds, and are of the 5,000 depots on the 10 s rule. One has finished when it is not stale, and is covered past the event and to within 3 s.
 The split is of the machine that the phase waited for, up to the 90%, in percent of its cores: **c**omputing, in the **k**ernel, on **d**isk, **s**tolen and **i**dle. Sending is a part of the kernel's.
@@ -84,7 +121,7 @@ The limits keep today's cost for each item where that is known, and spread it ov
 | Bytes | 0.3 to 0.55 MB/s of log and 0.6 to 1.3 MB/s of states: 2.4 to 4.5 TB a month. That is 15 to 20 times the ingress |
 | The longest wait for new coverage, in the 10 s around a state | 0.21 to 0.51 s for 16 states, against 0.20 to 0.45 s at other times. Later, while the leader's cores were stolen, both reached 1.1 s. Two more overlapped the leader's death |
 
-## What was checked
+### What was checked
 
 Every batch of one depot in 50 was kept, with 918 that went unanswered in the power cut. Every 10 s a root was asked about those depots, and SQLite judged what it said at its stated coverage.
 
@@ -97,7 +134,7 @@ The judge found each of four errors that we put in a copy of the record: in a co
 No coverage went back in any root's stream, and no sampled depot showed a loss or a reset. We ended both runs before every depot was current, so 989 and 15,883 readings were not yet covered, and promise 1 is not shown for those.
 Promise 6 was not judged, but depots were stale for minutes, at times with no hub throttled. Not checked: rows of several depots, relabelled depots' values, excursions, alarms, hubs' copies and the archive.
 
-## The first run
+### The first run
 
 It had seven machines for the 99 smaller hubs, and an archive in each machine's memory. **It never became calm, and we gave it up after ten minutes.** Hosts stole up to 60% of the hubs' machines.
 There were 86 moves a second with no fault, and 892 depots turned stale in 95 s. One missed report at h001 was enough for 440 of its 477 stores to leave within 12 s.
@@ -105,7 +142,7 @@ There were 86 moves a second with no fault, and 892 depots turned stale in 95 s.
 In the sixth minute the archive's first merge began. It made a folder and a file for each sensor: 620,000 at h001, in under four minutes and with up to 1.2 cores, though that archive had no disk to wait for. Moves rose to 118 a second.
 Stopping the merge did not bring calm back.
 
-## Counts on one machine
+### Counts on one machine
 
 `tiertrack-lab large-hub CASE` plays a hub of 3,000 depots and eleven of 55, at peak, for 40 s of virtual time. Its ceilings are a fifth over these. Two runs of each case on a busy host gave the same moves and bytes.
 
@@ -117,20 +154,20 @@ Stopping the merge did not bring calm back.
 
 Work takes no time there, so nothing tips over, and these show bottlenecks 2 and 6 by their cause alone. It does not count sums or ceilings, which are bottleneck 5. We did not trace the three stale stores.
 
-## What is still hard for an operator
+### What is still hard for an operator
 
 `up` now says how many nodes it may still be waiting for, and a root says that it is founding the network. While it does, its 503 still says that it is reading the vault.
 Healthy hubs logged the error "this hub lacks the fleet's history" 34 times. `deploy` took 68 s on a busy machine, the limit must be worked out by hand as `--tune limit=0.1786`, and the root's log does not tell a busy hub from a dead one, or say why a depot moved.
 A request for the status took 78 ms, and 354 at worst. We did not try `alarms` or `fleet apply`.
 
-## Wrong guesses
+### Wrong guesses
 
 - **That the hubs' stolen cores explain the moves.** They start some. But in the second run, a hub's machine lost over 20 of its own depots in 2% of the 10 s spells with little stolen, and in only 7% of the others. With the feeders paused for 35 s, the moves went on.
   The leader's may matter more. A third of its cores were stolen during most of the churn after the outage, and that ebbed two minutes after we killed it, and a root on a quiet host led. So we cannot say how long it would last on true machines.
 - **That roots write 30 MB a second.** A process's own count has all of each large page that it touches. The disk's count is 5 to 9 MB/s, in bursts of 100 to 250 MB that we take to be snapshots. The meter now reads the disk's.
 - **That a store's restart is always costly.** It was 7 core-seconds on average under 0.5.0, and is 5 here, but that is a few stores' doing.
 
-## The bottlenecks, in order
+### The bottlenecks, in order
 
 1. **Moves feed themselves.** A depot is overdue after 3.3 s, so one late report sheds a whole hub, and 15 s later it all comes home. After the outage there were 50 to 70 moves a second for six minutes, with no fault. Ingress doubled, from 60 to 127 kB/s,
    which throttled 43 hubs and so made more reports late. Every later row of the table pays for this.
