@@ -36,7 +36,7 @@ One root with the national fleet and no hubs, on 8 threads, with the two program
 | After | 20.8, 22.1, 18.1 | 2.5, 2.4, 2.9 | 2.9, 2.5, 2.5 | 1,645 to 1,681 |
 | Floor, estimated: compiling what has changed, once | 12 | 0.3 | 0.7 | |
 
-It costs 13% more memory, and 20% at the peak of an edit.
+It costs 13% more memory, and 20% at the peak of an edit. An idle depot has 64 kB more.
 
 ## The smaller changes
 

@@ -91,6 +91,12 @@ pub const SIGN_OF_LIFE_EVERY: Duration = ANSWER.minus(LONG_STEP.times(3));
 /// depots are stale.
 pub const SILENCE_WHILE_BEHIND: Duration = STALE_AFTER;
 
+/// A hub answers the first sync on a link as soon as it has read it, and can say nothing there until then. That sync has nothing to be
+/// coded against, so 300 members take 50 ms, or five times that on a shared host. Its watchers notice a dead hub as soon as ever.
+pub fn first_sync_answered(members: usize) -> Duration {
+    ANSWER + WIRED_LOSS + millis(250).times(members as i64 / 300)
+}
+
 /// How long a depot that asks at a fallback is left to reach its own hub, if that is well: one more dial and a handshake.
 pub const HOME_FIRST: Duration = DIAL_EVERY.plus(GATHER);
 /// The same for a depot that is stale already. Thousands may be coming back with it, so its handshake may be slow, and a

@@ -6,6 +6,9 @@
 //!
 //! Credit bounds what can wait here. A root that is slow grants less, and hubs then send fewer, larger reports.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -29,7 +32,7 @@ use tiertrack_protocol::signing::{NoKey, Notary};
 use tiertrack_protocol::time::{ClockOffset, Duration, Mono};
 use tiertrack_protocol::timing::{
     ANSWER, CLOCK_TOLERANCE, GATHER, INQUIRY_TIMEOUT, LEADERLESS, PROBE_SILENCE, REVISE_EVERY, ROOT_TO_HUB_HEARTBEAT,
-    SILENCE_WHILE_BEHIND, TICK, WIRED_LOSS,
+    SILENCE_WHILE_BEHIND, TICK, WIRED_LOSS, first_sync_answered,
 };
 use tiertrack_protocol::wire::{Decoder, Encoder, WireError};
 use tiertrack_protocol::{Conn, Effects, Event, Now, Peer, Traffic, Tuning, validate};
@@ -390,9 +393,8 @@ impl Sessions {
                     }
                 }
                 Mail::Send(message) => {
-                    if let (RootToHub::Sync(_), false) = (&message.message, link.is_active) {
-                        // The hub answers its first sync at once.
-                        (link.is_active, link.silent_at) = (true, now.mono + ANSWER + WIRED_LOSS);
+                    if let (RootToHub::Sync(sync), false) = (&message.message, link.is_active) {
+                        (link.is_active, link.silent_at) = (true, now.mono + first_sync_answered(sync.members.len()));
                     }
                     link.waiting.push(message);
                     due.insert(conn);

@@ -8,7 +8,7 @@ use crate::wire::coder::{Coder, Field};
 use crate::wire::mixer::context;
 use crate::wire::name;
 
-/// Its name is empty, and is not compared. Comparing two empty strings takes some processors a hundred times as long as the rest.
+/// Its name is empty, and is not compared. Some processors are very slow to compare two empty strings.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Nameless(Sensor);
 
