@@ -560,6 +560,8 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 - [An `acknowledge` token could fill the roots' memory, and flush the audit log](acknowledge-token-bloats-roots.md)
 - [A depot's note could miss its run](depots-note-misses-its-run.md)
 - [A new rule dropped the run of a sensor that had just been relabelled](new-rule-drops-a-relabelled-sensors-run.md)
+- [History paged if its sensor had just been relabelled](history-pages-after-a-relabel.md)
+- [A rule that was put again corrected a part of an excursion that had gone out of date](rule-put-again-corrects-a-stale-excursion.md)
 - [A note reached an export of excursions as a formula](export-leaves-a-formula-in-a-note.md)
 - [A fast clock's note just after a defrost may not count](fast-clocks-note-after-a-defrost-may-not-count.md)
 - [A fast clock dates a note after its maintenance](fast-clocks-note-stops-the-escalation.md)

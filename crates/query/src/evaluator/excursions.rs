@@ -270,13 +270,21 @@ impl Events {
         marked(self.list, Stage::History, |event| self.history.contains(&(event.sensor, event.at)))
     }
 
-    pub(super) fn note_history(&mut self, logged_at: Time, batch: &[Replayed], records: &[Record]) {
+    pub(super) fn note_history(
+        &mut self,
+        relabels: &Relabels,
+        logged_at: Time,
+        batch: &[Replayed],
+        records: &[Record],
+    ) {
         self.history_at = records.contains(&Record::History).then_some(logged_at).or(self.history_at);
         if self.history_at == Some(logged_at) {
             let late = records
                 .iter()
                 .filter_map(|it| if let Record::Late { reading, .. } = it { Some(reading) } else { None });
-            self.history.extend(batch.iter().map(|it| &it.reading).chain(late).map(|it| (it.sensor, logged_at)));
+            // Its events may go under an earlier number, if that has the stay's newest reading.
+            let stays = batch.iter().map(|it| &it.reading).chain(late).flat_map(|it| relabels.stay(&it.sensor));
+            self.history.extend(stays.map(|&no| (no, logged_at)));
         }
     }
 
@@ -364,7 +372,7 @@ impl ExcursionFinder {
                 }
                 (read, last) = (read + batch.len() as u64 + news.take(&relabels, records), logged_at);
                 self.reach(logged_at - 1, events);
-                events.note_history(logged_at, batch, records);
+                events.note_history(&relabels, logged_at, batch, records);
                 batch
                     .iter()
                     .filter(|it| !news.holds_back(&relabels, it))

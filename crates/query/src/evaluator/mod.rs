@@ -286,7 +286,7 @@ impl Evaluator {
                     }
                     let counted = batch.readings.len() as u64 + news.take(&plan.relabels, records);
                     finder.reach(logged_at - 1, &mut events);
-                    events.note_history(logged_at, batch.readings, records);
+                    events.note_history(&plan.relabels, logged_at, batch.readings, records);
                     for (replayed @ &Replayed { reading, .. }, previous) in batch.iter() {
                         step.newest = step.newest.max(Some(reading.time));
                         latest.add(plan, reading.sensor, *Numbered::new(reading, logged_at), previous);

@@ -441,7 +441,8 @@ impl State {
             holding_up.contains(&id)
                 || !depots[id as usize].reported.cursor.is_past_end_of(terms) && (has_left(id) || may_have(id, terms))
         };
-        self.excursions.note_conditions(&self.catalog);
+        let is_as_release_0_5 = self.is_as_release_0_5();
+        self.excursions.note_conditions(&self.catalog, is_as_release_0_5);
         let before = self.catalog.rules.clone();
         self.catalog.retire_rules(owes, has_left);
         self.keep_reaches(&before);

@@ -282,3 +282,38 @@ fn history_pages_nobody_though_a_look_back_or_its_preview_finds_it() {
         assert_eq!(import(world, finish_looking_back), (1, 0));
     }
 }
+
+/// Its events go under the number of the sensor's newest reading, which is still the old one.
+#[test]
+fn history_pages_nobody_though_its_sensor_has_just_been_relabelled() {
+    for has_new_rule in [false, true] {
+        let mut world = slow_to_look_back(plan());
+        put_rule(&mut world, 5000);
+        let mut world = finish_looking_back(world);
+        read(&mut world, 0, COLD, 5000);
+        play(&mut world, &[(Action::Relabel { depot: 1, sensor: 0 }, 10_000), (CUT, 1000)]);
+        if has_new_rule {
+            put_rule(&mut world, 8000);
+        }
+        assert_eq!(import(world, finish_looking_back), (1, 0), "{has_new_rule}");
+    }
+}
+
+/// Nothing followed the readings that split its run while it was gone, so it cannot be corrected piece by piece.
+#[test]
+fn a_rule_that_is_deleted_and_put_again_leaves_its_old_excursion_as_it_was() {
+    let mut world = hushed(Plan { true_clocks: true, ..plan() });
+    put_rule(&mut world, 5000);
+    demand_promises(&mut world, 5000);
+    let start = now(&world);
+    stay_warm(&mut world, 60);
+    read(&mut world, 0, COLD, 10_000);
+    delete_rule(&mut world);
+    for at in [30_500, 10_500] {
+        demand_promises(&mut world, 10_000);
+        world.send(1, &[Reading { sensor: 0, time: start + at, value: COLD }]).unwrap();
+        demand_promises(&mut world, 10_000);
+        put_rule(&mut world, 5000);
+    }
+    assert!(listed_at_rest(&mut world, start).contains(&(0, Some(60))), "{:?}", listed(&world, start));
+}

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use super::stretch::Reader;
-use super::{ExcursionEvent, ExcursionFinder, Extremes, RunEnd, Stage, Track, has_mark};
+use super::{ExcursionEvent, ExcursionFinder, Extremes, RunEnd, Stage, Track, has_mark, marked};
 use crate::evaluator::series::{Changed, Series};
 use crate::{Layout, Log, Relabels, RuleId, SensorNo, Time};
 
@@ -115,10 +115,12 @@ pub fn restated_afresh(
         let (track, changed) = (Track { logged_as: Some(sensor), ..track.clone() }, Changed::default());
         let series = Series::new(log, relabels.stay(&sensor), parts[0].at.max(parts[1].at));
         let reader = Reader::new(&track, &finder.monitors[track.monitor], &series, &changed);
-        for Part { mut ranges, outdated, at } in parts {
+        for (Part { mut ranges, outdated, at }, is_history) in parts.into_iter().zip([false, true]) {
             ranges.extend(outdated);
             ranges.sort_by_key(|it| it.start);
-            restated.extend(reader.ranges(&ranges, is_split)?.into_iter().map(|it| ExcursionEvent { at, ..it }));
+            let events = reader.ranges(&ranges, is_split)?.into_iter().map(|it| ExcursionEvent { at, ..it });
+            // They may go under a later number than their marks did.
+            restated.extend(marked(events.collect(), Stage::History, |_| is_history));
         }
     }
     Ok(restated)
