@@ -12,3 +12,9 @@ A restart in the middle of a rebase finds the newest readings on a branch. If th
 **Wrong guesses.** Reports at every second beat, and quiet depots. Both keep the freshness of each cursor.
 
 **Cost.** Such a depot's first report waits up to 3 s, as after any restart.
+
+## A second cause
+
+The judge sees such a fault only if the depot is cut off at just the wrong moment. So for 500 seeds it also asked, of every answer, what would be shown if nothing more came. Seed 51216 then failed.
+A clock that is up to 2 s short of what has been covered waits for that, but intake does not. It logs just past the seal, so a reading was up to 2 s older than its log time said.
+The limit now rises to those readings too. The test is `a_reading_that_is_logged_ahead_of_the_clock_keeps_its_sensor_active_no_longer`. The stricter question was not kept in the judge.

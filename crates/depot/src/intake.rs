@@ -6,7 +6,7 @@ use std::io;
 
 use foldhash::{HashMap, HashMapExt};
 use tiertrack_protocol::rejections::{Reason, Reasons, Rejections};
-use tiertrack_protocol::timing::READING_AHEAD;
+use tiertrack_protocol::timing::{CURSOR_ROUNDING, READING_AHEAD};
 use tiertrack_protocol::{LogId, Now};
 use tiertrack_query::{Batch, Doubt, Log, Reading, Record, SensorNo, Stamp, Time, Version};
 
@@ -394,6 +394,10 @@ impl<L: Log> Depot<L> {
                 })?;
                 // The next request is no history.
                 self.sealed = if draft.is_history { logged_at } else { self.sealed };
+                // It will be older than its log time says, once the clock has got there.
+                if at.is_none() && logged_at > clock + CURSOR_ROUNDING {
+                    self.inherited = self.inherited.max(logged_at);
+                }
                 (self.has_no_room, receipt.logged_at) = (false, Some(logged_at));
                 self.note_late(now, draft.late);
             }

@@ -160,7 +160,7 @@ pub struct Depot<L> {
     sealed: Time,
     /// What `sealed` was before it was raised with no write, and what it was raised to. The next write makes that last.
     unwritten_seal: Option<(Time, Time)>,
-    /// The last log time that an earlier process gave, or that a rebase has moved readings to.
+    /// The last log time that does not show how old its readings are: an earlier process gave it, a rebase moved them there, or it was ahead of the clock.
     inherited: Time,
     standing: Standing,
     /// It is on the active link, and has yet to be answered.

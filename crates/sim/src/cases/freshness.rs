@@ -1,13 +1,13 @@
 //! When rows settle, and who is shown as silent, stale or throttled.
 
 use tiertrack_protocol::answers::Row;
-use tiertrack_query::{Log, Profile};
+use tiertrack_query::{Log, Profile, Reading};
 use tiertrack_root::{Change, Command};
 
 use super::budget::costly;
 use super::fixtures::{
-    BACKUP, CUT, DEPOT, MEND, RESTORE, ROOT, all_rows, cut_off_under_a_rule, demand_promises, hushed, plan, play, read,
-    running, source,
+    BACKUP, CUT, DEPOT, MEND, RESTORE, ROOT, all_rows, cut_off_under_a_rule, demand_promises, hushed, now, plan, play,
+    read, running, source,
 };
 use super::{HOME, after, calm};
 use crate::action::Action;
@@ -78,6 +78,29 @@ fn a_reading_that_is_logged_again_after_a_restart_does_not_make_its_sensor_activ
     demand_promises(&mut world, 20_000);
     let source = source(&mut world);
     assert!(source.readings == 2 && !source.stale && source.silent.contains_key("s1-0"), "{source:?}");
+}
+
+/// An old image's clock starts where its log ends. That is just short of what has been covered, so it logs its first reading ahead.
+#[test]
+fn a_reading_that_is_logged_ahead_of_the_clock_keeps_its_sensor_active_no_longer() {
+    for (phase, cut_after) in (0..2000).step_by(200).flat_map(|it| [1000, 3000, 5000].map(|cut| (it, cut))) {
+        let mut world = hushed(plan());
+        after(&mut world, Action::Reboot { depot: 1, error: 300_000 }, 20_000 + phase);
+        read(&mut world, 0, 1, 0);
+        after(&mut world, BACKUP, 10);
+        read(&mut world, 0, 2, 2200);
+        play(&mut world, &[(RESTORE, 15_000), (Action::Reboot { depot: 1, error: 0 }, 0)]);
+        while world.sites[1].disk().tip().readings() < 3 {
+            assert!(world.now < HOUR, "it takes no reading");
+            world.run_for(10).unwrap();
+            if world.sites[1].disk().tip().readings() == 2 {
+                world.send(1, &[Reading { sensor: 0, time: now(&world), value: 3 }]).unwrap();
+            }
+        }
+        demand_promises(&mut world, cut_after);
+        after(&mut world, CUT, 0);
+        demand_promises(&mut world, 15_000);
+    }
 }
 
 /// No system can tell that from a report that is old, and the guide states it as a limit.
