@@ -54,3 +54,8 @@ Not measured: what the 80 bytes cost at 30,000 depots, and the pass over all cur
 - **Runs that are given up raise the alarm `unread` for a day.** One may be a thaw that will never page. The cursor has no date for that, so the roots keep one.
 - **`report` warned only within a day of `unread`.** But a door may stand open for a week on one reading. To warn always would mark every later report of that depot as unknown, since the debt is shown for good.
   So it warns unless the archive has a reading of that sensor in between, a day or more from the period. A run that reached past that reading would have been confirmed by the log that the depot had.
+
+## A run that is too short
+
+In seed 51107 a late reading beside a gap moved an excursion's end, so that it lasted 15 s of a `for` of 19. The depot could not read back to its start, and owed a recheck. Until then the roots keep it, since the run may begin in the gap.
+The judge allowed that only if its extremes were bounds too. It now allows it wherever a run touches log that the source shows as `unread`, and the guide says so.

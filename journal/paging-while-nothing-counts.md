@@ -26,4 +26,5 @@ Roots that count get no such word, so a storm of returning depots costs the limi
 
 The first try raised nothing: a hub's messages are held back until it has vouched, and this one was among them.
 
-Roots that have no state at all, and wait for a vault that they cannot read, know no depot's name and have no leader's rounds. They still page nobody.
+Roots that have no state at all, and wait for a vault that they cannot read, know no depot's name and have no leader's rounds. A thaw then pages only once they have loaded it.
+They are not silent meanwhile: with three real roots and an Alertmanager, each raised `TiertrackRootUnsure` with the vault's error, and a thaw of that time paged within 30 s of the vault's return.

@@ -12,3 +12,5 @@
 
 **The plan that the seed shrank to had other causes, both the judge's.** Under its own timing the note was committed just ahead of a window that had been asked for 4 ms before, so no page was held when it came. The judge now goes by the windows that the roots had then.
 Under another, the roots' time had stepped back an hour, and a note that came after its excursion's end was taken to be from before an earlier maintenance. It now counts from that end, as a page does.
+
+Seed 8400789 was the judge's too. Roots that were 40 s slow dated the end of a window before that of an excursion which was already over and excused. The judge let such a page be left out only if their time had just stepped back, and now does whenever the excursion was over first.

@@ -273,7 +273,7 @@ impl Runs<'_> {
         };
         if !(self.has_bounds_of(shown, &run) || self.may_be_in_parts(&run) && is_within) {
             Err("an excursion begins or ends wrongly")
-        } else if is_own_rule && lasts_to - own[0].time < self.rule.held_for && !shown.has_only_bounds {
+        } else if is_own_rule && lasts_to - own[0].time < self.rule.held_for && !self.touches_a_gap(&run) {
             Err("an excursion is too short")
         } else {
             are_extremes_right.then_some(()).ok_or("an excursion's extremes are wrong")

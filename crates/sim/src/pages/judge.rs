@@ -38,7 +38,7 @@ pub struct Judge {
     earlier_windows: Vec<String>,
     /// The latest that the roots' time has been.
     latest: Time,
-    /// Those that were over, and were owed nothing, when that time had stepped back and the last change of maintenance came, dated before their ends.
+    /// Those that were over, and were owed nothing, when the last change of maintenance came, dated before their ends by a clock that is behind.
     owed_nothing: Vec<(ExcursionId, Extent)>,
     /// Those of them that such a change alone made seem owed a page. It cannot undo what had already happened, so they may page, and need not.
     paid: BTreeMap<String, Extent>,
@@ -52,8 +52,8 @@ impl Judge {
         let Command::Admin { time, change, .. } = command else { return };
         // Roots that take a change have gathered all that a restore can bring back.
         self.forget_what_a_restore_undid(state);
-        let rewrites_the_past = matches!(change, Change::Maintain(_)) && *time < self.latest - CLOCK_TOLERANCE;
-        let ends_later = |(_, it): &(ExcursionId, &Excursion)| rewrites_the_past && it.end > Some(*time);
+        let is_of_maintenance = matches!(change, Change::Maintain(_));
+        let ends_later = |(_, it): &(ExcursionId, &Excursion)| is_of_maintenance && it.end > Some(*time);
         for (id, it) in state.excursions().newest_first(None, false).filter(ends_later) {
             if self.check_is_not_missed((id, it), *time, state, roster).is_ok() {
                 self.owed_nothing.push((id, it.extent(id)));
