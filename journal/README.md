@@ -34,6 +34,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [One depot's backlog is staged at the root](staging-backlogs.md)
 - [A store's small backlog is an ordinary report](small-backlogs.md)
 - [After an outage the present goes first, and history is owed](owed-history.md)
+- [Twelve hours away: rounds of owed history grow to fit the budget](twelve-hours.md)
 - [The wire encoding](wire-encoding.md)
 - [Fewer bytes, and how many queries fit](fewer-bytes.md)
 - [Ceilings: maxima by their distance from the top](ceilings.md)

@@ -75,7 +75,7 @@ Three more faults came out as this met other work:
 
 ## Measured so far
 
-In a rehearsal of 2 hubs, with a third away for 25 minutes, every store's first report had no entry and 40 to 234 events, and all were current in 1.1 s. That run ended five minutes later, before every depot had paid. Twelve hours have not been run.
+In a rehearsal of 2 hubs, with a third away for 25 minutes, every store's first report had no entry and 40 to 234 events, and all were current in 1.1 s. That run ended five minutes later, before every depot had paid. [Twelve hours](twelve-hours.md) were run later.
 
 ## An owed run took another run's extremes
 

@@ -5,6 +5,7 @@
 //! Entries for one cell and window are merged if they come in one beat. So members go in step: in each round, all that are waiting pay back
 //! to the same time. One that is slow to use its grant is left out until it has, and the others then wait for it to catch up. Only a depot
 //! knows how much it owes in some windows, so each round is sized by what the last one cost. It is never priced above all that its members owe.
+//! Rounds that fill grow until they take all that the roots will give.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,11 +16,14 @@ use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::MINUTE;
 use tiertrack_query::{Cell, DepotId, Key, Layout, Time};
 
-/// About what these add to a hub's report.
+/// About what a run adds to a hub's report.
 const RUN_BYTES: i64 = 11;
-const ENTRY_BYTES: i64 = 3;
+/// The least and the most that a thousand entries are taken to add. Credit that is asked for and not spent is of no use to other hubs.
+const PRICES: [i64; 2] = [100, 3000];
 /// A round moves every payer's cursor, at a byte or two each. So it aims at this many entries for each.
 const ENTRIES_FOR_EACH: usize = 8;
+/// A round adds no more rows than this to a hub's report, unless its members are very many.
+const MOST_ROWS: usize = 32_000;
 /// No window is shorter than the first, or kept for as long as the second.
 const STRIDES: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(1 << 26)];
 
@@ -36,10 +40,24 @@ struct Debtor {
 struct Round {
     at: Mono,
     members: usize,
+    aim: usize,
     /// The entries that were paid for in advance.
     priced: usize,
+    price: i64,
     /// What it has brought so far.
     rows: BTreeSet<Key<Cell>>,
+}
+
+impl Round {
+    /// The most that the next should aim at. A straggler's round is nearly empty, and the crowd's goes on after it.
+    fn next_aim(&self) -> usize {
+        let times = if 4 * self.rows.len() >= 3 * self.aim { 2 } else { 1 };
+        MOST_ROWS.min(times * self.aim)
+    }
+}
+
+fn bytes_of(rows: usize, price: i64) -> i64 {
+    rows as i64 * price / 1000
 }
 
 pub(crate) struct DebtPacer {
@@ -49,6 +67,9 @@ pub(crate) struct DebtPacer {
     /// The likely cost of the payments that the hub's next report has, and that of a report with none.
     heard: i64,
     usual_report: i64,
+    /// How many of those payments' rows are of windows, and what a thousand have lately cost.
+    heard_rows: i64,
+    price: i64,
     /// How far back the next round goes.
     stride: Duration,
     round: Option<Round>,
@@ -62,6 +83,8 @@ impl Default for DebtPacer {
             purse: 0,
             heard: 0,
             usual_report: 0,
+            heard_rows: 0,
+            price: PRICES[1],
             stride: MINUTE,
             round: None,
             due_at: Mono::ZERO,
@@ -97,7 +120,8 @@ impl DebtPacer {
                     report.paid.keys().flat_map(|key| feeds(key).map(|it| Key { id: it.cell, window: key.window }));
                 let known = round.rows.len();
                 round.rows.extend(rows);
-                self.heard += ENTRY_BYTES * (round.rows.len() - known) as i64;
+                self.heard += bytes_of(round.rows.len(), round.price) - bytes_of(known, round.price);
+                self.heard_rows += (round.rows.len() - known) as i64;
                 report.paid_events == 0 && report.paid.len() <= Quota::of(layout).step + layout.measures.len()
             }
             _ => false,
@@ -106,6 +130,11 @@ impl DebtPacer {
 
     /// Call with the cost of each of the hub's reports. Regular values take a fraction of the likely bytes, and noisy ones a multiple.
     pub fn note_report(&mut self, bytes: u64) {
+        let rows = std::mem::take(&mut self.heard_rows);
+        if 2 * rows >= ENTRIES_IN_A_ROUND as i64 {
+            self.price =
+                (1000 * (bytes as i64 - self.usual_report) / rows).max(self.price / 2).clamp(PRICES[0], PRICES[1]);
+        }
         match std::mem::take(&mut self.heard) {
             0 => self.usual_report += (bytes as i64 - self.usual_report) / 4,
             likely => self.purse += likely - (bytes as i64 - self.usual_report).clamp(likely / 8, 4 * likely),
@@ -143,17 +172,24 @@ impl DebtPacer {
         let of_windows = of_windows.into_iter().map(|(&depot, it)| (it.outage.before, depot));
         let of_windows = Vec::from_iter(of_windows.filter(|it| Some(it.0) <= lead));
 
-        let aim = ENTRIES_IN_A_ROUND.max(ENTRIES_FOR_EACH * of_windows.len());
-        let priced = aim.min(of_windows.iter().map(|it| self.debtors[&it.1].offer).sum());
-        let overrun = self.round.as_ref().map_or(0, |it| it.rows.len() as i64 - it.priced as i64);
-        let for_round = if lead.is_some() { ENTRY_BYTES * (priced as i64 + overrun) } else { 0 };
-        let wanted = for_round + of_runs.iter().map(|it| RUN_BYTES * it.2 as i64).sum::<i64>();
-        self.purse += u64::try_from(wanted - self.purse).map_or(0, &mut fund) as i64;
+        let least = ENTRIES_IN_A_ROUND.max(ENTRIES_FOR_EACH * of_windows.len());
+        let lately = self.round.as_ref().filter(|it| clock - it.at < MINUTE);
+        let most = lately.map_or(0, Round::next_aim).max(least);
+        self.price = lately.map_or(PRICES[1], |_| self.price);
+        let offers = of_windows.iter().map(|it| self.debtors[&it.1].offer);
+        let owed = if offers.clone().any(|it| it == ENTRIES_IN_A_ROUND) { usize::MAX } else { offers.sum() };
+        let overrun =
+            self.round.as_ref().map_or(0, |it| bytes_of(it.rows.len(), it.price) - bytes_of(it.priced, it.price));
+        let each_thousand = self.price;
+        let price = |aim: usize| if lead.is_some() { bytes_of(aim.min(owed), each_thousand) + overrun } else { 0 };
+        let for_runs = of_runs.iter().map(|it| RUN_BYTES * it.2 as i64).sum::<i64>();
+        self.purse += u64::try_from(price(most) + for_runs - self.purse).map_or(0, &mut fund) as i64;
 
         let mut grants = Vec::new();
-        if lead.is_some() && self.purse >= for_round {
-            self.purse -= for_round;
-            grants = self.begin_round(clock, of_windows, (aim, priced));
+        if lead.is_some() && self.purse >= price(least) {
+            let aim = (1000 * (self.purse - for_runs - overrun) / self.price).clamp(least as i64, most as i64) as usize;
+            self.purse -= price(aim);
+            grants = self.begin_round(clock, of_windows, (aim, aim.min(owed)));
         } else if lead.is_some() {
             return Vec::new();
         }
@@ -190,7 +226,8 @@ impl DebtPacer {
         }
         let back_to = (front - self.stride).max(0);
         waiting.retain(|it| it.0 > back_to);
-        self.round = Some(Round { at, members: waiting.len().max(1), priced, rows: BTreeSet::new() });
+        self.round =
+            Some(Round { at, members: waiting.len().max(1), aim, priced, price: self.price, rows: BTreeSet::new() });
         waiting.into_iter().map(|(before, depot)| (depot, Grant::Windows { before, back_to })).collect()
     }
 
@@ -248,6 +285,48 @@ mod tests {
         assert!((0..2).all(|depot| pay(&mut pacer, (3, depot), windows_to(8940), 500)));
         assert_eq!(round(&mut pacer, 4), [None, None, Some(8940)]);
         assert_eq!(round(&mut pacer, 6), [Some(8820), Some(8820), Some(8940)]);
+    }
+
+    /// The rows that one member pays in each of ten rounds, if it has one for every 10 s, and the roots give so many bytes a beat.
+    fn rows_by_round(bytes: u64) -> Vec<i64> {
+        let (mut pacer, mut outage) = (DebtPacer::default(), Outage { before: 1 << 40, to: 1 << 40, ..OUTAGE });
+        pay(&mut pacer, (0, 0), outage, 0);
+        let round = |no: i64| {
+            pacer.grant(at(2 * no), BEAT, |wanted| wanted.min(bytes));
+            let Some(Grant::Windows { before, back_to }) = pacer.grant_of(0) else { return 0 };
+            outage.before = back_to;
+            pay(&mut pacer, (2 * no + 1, 0), outage, (before - back_to) / 10_000);
+            (before - back_to) / 10_000
+        };
+        (1..=15).map(round).skip(5).collect()
+    }
+
+    #[test]
+    fn rounds_grow_until_they_take_what_the_roots_give() {
+        for (bytes, rows) in [(3000, 1000), (18_000, 6000), (1 << 20, MOST_ROWS as i64)] {
+            let rounds = rows_by_round(bytes);
+            assert!(rounds[7..].iter().all(|it| it.abs_diff(rows) <= rows as u64 / 20), "{bytes}: {rounds:?}");
+        }
+    }
+
+    /// It would otherwise hold a quarter of a small fleet's minute as credit, and other hubs would be throttled.
+    #[test]
+    fn a_hub_asks_for_little_more_than_cheap_rows_take() {
+        let (mut pacer, mut outage) = (DebtPacer::default(), Outage { before: 1 << 40, to: 1 << 40, ..OUTAGE });
+        let (mut unspent, mut most_unspent, mut rows) = (0, 0, 0);
+        pay(&mut pacer, (0, 0), outage, 0);
+        for second in (2..60).step_by(2) {
+            pacer.grant(at(second), BEAT, |wanted| {
+                unspent += wanted as i64;
+                wanted
+            });
+            let Some(Grant::Windows { before, back_to }) = pacer.grant_of(0) else { panic!("no grant at {second} s") };
+            (outage.before, rows, most_unspent) = (back_to, (before - back_to) / 10_000, unspent.max(most_unspent));
+            pay(&mut pacer, (second + 1, 0), outage, rows);
+            pacer.note_report(rows as u64 / 6);
+            unspent -= rows / 6;
+        }
+        assert!(rows > 30_000 && most_unspent < 12_000, "{rows} {most_unspent}");
     }
 
     #[test]
