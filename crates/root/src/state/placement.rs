@@ -219,6 +219,12 @@ impl State {
                     let known = self.placement.links.get(&(depot, hub));
                     let repeated = known.filter(|it| Some(it.standby) == link && !it.is_idle(self.now));
                     let since = repeated.map_or(self.now, |it| it.since);
+                    // Its adoption was refused. Reports that its own hub had on their way may since have made it look served there.
+                    let was_welcomed = known.is_some_and(|it| it.is_tried);
+                    let is_invited = link.and_then(|it| it.request).is_some_and(|it| it.is_invited);
+                    if was_welcomed && is_invited && !self.is_as_release_0_5 {
+                        self.depots[depot as usize].liveness.has_left();
+                    }
                     let link = link.map(|standby| StandbyLink { standby, since, is_tried: false });
                     self.placement.set(depot, hub, link);
                     changed.push(depot);
