@@ -24,7 +24,7 @@ A change to the judge of alarms would have passed 697 and 1249, since the guide 
 
 ## The rise in lateness
 
-The first draw was just inside the test of chance, and the second just outside it, so the redraw refused the second. It was listed all the same, with [a known issue](../../docs/known-issues/stuck-or-late/twice-as-many-seeds-are-late-as-in-0.5.0.md), because the change between them mended a wrong answer. The threshold and 0.5.0's totals stand, so later draws are refused too, until the count falls.
+The first draw was just inside the test of chance, and the second just outside it, so the redraw refused the second. It was listed all the same, with [a known issue](../../docs/known-issues/stuck-or-late/some-seeds-are-late-for-causes-that-have-not-been-traced.md), because the change between them mended a wrong answer. The threshold and 0.5.0's totals stand, so later draws are refused too, until the count falls.
 
 The worlds of 28 stale seeds, sorted by what they drew:
 
