@@ -54,6 +54,19 @@ none waits while reports at every beat would take 30 to 100% of the limit (`no_h
   Faults begin at 20 s, so credit runs out from 45 to 60 s, and nearly all the slowest recoveries are from then. The entry could [trickle](founding-a-national-fleet.md#the-first-entry-trickles),
   but a hub holds no later change until it has that, which would weaken an early restore. Hubs could take it from their neighbours instead, which costs no ingress. That is not built.
 
+## Real processes did not repeat that
+
+`bench chaos --variant harsh --workload hard --hubs 40`, for 1,800 s with seed 7601 at be8ba250, waived 67%, and recovery's p99 was 171 s. The machine was shared: its load averaged 146 on 32 cores.
+The run keeps no account of bytes by message, so this is only what its figures show.
+
+- **It ran at the point where hubs begin to wait.** Mean ingress was 79% of the limit, and the worst minute 92%. The rehearsals above ran at 72%, and hubs wait from about 81%. So seven points are all the margin that the spacing had won.
+  We do not know what took them. A rehearsal has no resent packets, clones, wrong clocks, damage or lost depots' disks, and no moves that a starved processor causes.
+- **The slowest recoveries follow a time with no root.** None answered for 74 s before all three lost power at 703 s. Recoveries that began from 600 to 900 s took up to 241 s, and no other took over 122.
+  After it, the lag fell by about a second each second for four minutes. So that is one queue being worked off in what the limit leaves, and not a hub that was stuck.
+- **It is not only that.** In every stretch of 150 s, the slowest recovery took over 36 s.
+
+Next, have the lab count ingress by kind of message, as a rehearsal does, and run it on a quiet machine. The room that is kept for dials and for credit in hand, 11 to 16% of the limit, is the largest part that no report uses.
+
 ## Options that lost, and wrong guesses
 
 | | Why not |
