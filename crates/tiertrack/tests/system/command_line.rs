@@ -211,11 +211,20 @@ fn reference(path: &[&str]) -> String {
     format!("\n## {}\n\n```text\n{help}```\n{below}", [&["tiertrack"], path].concat().join(" "))
 }
 
+/// Every command's help, with the options that most of them share given once.
+fn whole_reference() -> String {
+    let status = reference(&["status"]);
+    let shared = &status[status.find("Connection:\n").unwrap()..];
+    let commands = reference(&[]).replace(shared, "Connection: the options at the end of this page\n```\n");
+    format!("{commands}\n## tiertrack's connection options\n\n```text\n{shared}")
+}
+
 #[test]
 fn the_reference_is_current() {
     const HOW: &str = "UPDATE_REFERENCE=1 cargo test -p tiertrack --test system the_reference_is_current";
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/cli.md");
-    let expected = format!("# The command line\n\nMade from the program's own help by\n`{HOW}`.\n{}", reference(&[]));
+    let expected =
+        format!("# The command line\n\nMade from the program's own help by\n`{HOW}`.\n{}", whole_reference());
     if std::env::var_os("UPDATE_REFERENCE").is_some() {
         fs::write(&file, &expected).unwrap();
     }
