@@ -45,6 +45,18 @@ A clone of a depot in an outage also held up that tier's other faults for minute
 | 9215 | As 9206 | 6 | `reader_late`. `reader`: fault 7. `progress`: fault 5 |
 | 9216 | All. It is the stored record | 201 | `reader_late`. `receipt`: mistake 6 |
 
+## Runs of 10808c45
+
+It has the fixes of faults 1, 2 and 7, and of part of 6. The short script of fault 1 passes 12 times in 12. No row was wrong, and no reading or excursion was lost or doubled.
+
+| Seed | Faults | Snapshots with a debt | `progress` | `reader_late` | `epoch`: mistake 7 |
+|---|---|---|---|---|---|
+| 9401 | All | 0 | 61: fault 5 | 1 | 9 |
+| 9402 | All | 73 | 75: faults 5 and 8 | | 3 |
+| 9403 | All | 0 | 419: faults 5 and 8 | 1 | 9 |
+| 9404 | All | 203 | | | 6 |
+| 9304 | Storm, with no outage, epoch or clone | | 15: fault 8 | 5 | |
+
 ## What broke
 
 ### Faults of the product
@@ -58,6 +70,7 @@ A clone of a depot in an outage also held up that tier's other faults for minute
 | 5 | After an outage and then an epoch, a depot was stale for 120 s, and for the last 39 s no hub was `throttled` | Not tried |
 | 6 | The reader gave a sensor's record with 200, and without 39 imported readings that had counted. Some 20 replies in each later run lacked late readings so | Not tried |
 | 7 | In a network's first seconds, the reader gave a customer no rows and no `lacks`. It gave 404 for two sensors when the roots died during the request | Not tried |
+| 8 | The depot that no fault is aimed at was stale for 13 to 54 s, until the report in which its pending readings counted | Not tried |
 
 ### Mistakes of the check
 
@@ -69,6 +82,7 @@ A clone of a depot in an outage also held up that tier's other faults for minute
 | 4 | That a note go to any excursion that overlaps its run, even of another rule | Only of its own |
 | 5 | That the reader leave out a reading at the very end of a period. The guide includes both ends | Both ends |
 | 6 | That a receipt's 6 pending readings were all of a moved sensor. Four were months old, at a new disk that was still fetching its log | After a lost disk, as many may count later as the receipt called pending |
+| 7 | That the reader answer while an epoch awaits an operator. It did, until it was made to wait where it cannot know what it lacks, and the roots withhold their sources then | Its replies count among the answers. Its guide now says so |
 
 ## The scripts of earlier bugs
 
