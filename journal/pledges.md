@@ -57,6 +57,8 @@ With any one of nine rules left out, something is: five within 3,720 seeds, whic
 
 - **The first draft had a hole.** H could be pledged to T while it held P's pledge. T then vouched for a P that had forgotten its own, which nobody ended. Now a member that is pledged holds none but its partner's.
 - **A replacement at a new address never joined.** Checkups went on asking its predecessor, so the pledges stood, and the leader could not send to it. A test of real processes found that. A pledge now ends when the group has a newcomer.
+- **A review lost confirmed writes in two ways,** each with an old image and a holder that was cut off. `--trust-disk` dropped a pledge without telling a vault that was in reach. It now tries for 6 s first, and then forgets it for good.
+  And a root that was given an empty vault wrote `ended` there, while its image went by the first. Only a vault that has `given` can now end a pledge.
 - **A giver's floor left out a vote that it had forgotten,** and knew of only from its own admission.
 
 Real Raft runs each history in [`pledges.rs`](../crates/group/tests/pledges.rs), the one that made the earlier fixes unsafe among them.

@@ -52,6 +52,8 @@ pub struct Status {
     pub members: Vec<MemberStatus>,
     /// The member whose pledge this one holds, so that it could vouch for either other after a reboot.
     pub vouches_by: Option<String>,
+    #[serde(skip)]
+    pub is_pledged: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -295,6 +297,7 @@ impl<M: Machine> Group<M> {
         };
         let mut members: Vec<MemberStatus> = membership.nodes().map(describe).collect();
         members.sort_by(|a, b| a.name.cmp(&b.name));
+        let pledges = self.0.pledges.lock();
         Status {
             leader: leader_in(&metrics).map(|leader| leader.name),
             term: metrics.current_term,
@@ -302,7 +305,8 @@ impl<M: Machine> Group<M> {
             snapshot: metrics.snapshot.map(|at| at.index),
             log_entries: metrics.last_log_index.unwrap_or(0).saturating_sub(metrics.purged.map_or(0, |at| at.index)),
             members,
-            vouches_by: self.0.pledges.lock().held_from().map(str::to_owned),
+            is_pledged: pledges.own().is_some(),
+            vouches_by: pledges.held_from().map(str::to_owned),
         }
     }
 }
@@ -320,7 +324,7 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
     let (store, mut replica, floor) = admission::admit(shared).await?;
     stopped::discard(&shared.config.data.join(FOLDER));
     shared.health.set_has_peers(!shared.config.peers.is_empty());
-    shared.pledges.lock().resume(store.log.pledge_at_open().filter(|_| !shared.config.trust_disk));
+    shared.pledges.lock().resume(store.log.pledge_at_open());
     replica.watcher = shared.watcher.clone();
     let reached_floor = || store.log.last() >= floor.last;
     store.proven.store(reached_floor(), Ordering::Release);

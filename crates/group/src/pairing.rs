@@ -30,9 +30,20 @@ pub(crate) async fn run<M: Machine>(shared: &Shared<M>, running: &Running<M>, st
         match step {
             Some(Step::GiveTo(to)) => give(shared, store, to).await.map_err(Error::stopped)?,
             Some(Step::End(pledge)) => {
-                end(shared, &pledge, &running.membership()).await;
+                let membership = running.membership();
+                let is_waived = shared.config.trust_disk && store.log.pledge_at_open().as_ref() == Some(&pledge);
+                tokio::select! {
+                    () = end(shared, &pledge, &membership) => {}
+                    () = sleep(2 * WITNESS_PATIENCE), if is_waived => {
+                        tracing::warn!("going on without {} or the vault, on the operator's word", pledge.to);
+                    }
+                }
                 shared.pledges.lock().note_ended();
                 store.log.save_pledge(None).await.map_err(Error::stopped)?;
+                // No sooner, since a restart could end it only at a witness that has this note.
+                if let Some(witness) = shared.config.witness.clone() {
+                    tokio::spawn(async move { timeout(WITNESS_PATIENCE, witness.remove(pledge.given())).await });
+                }
             }
             None => sleep(STEP).await,
         }
@@ -79,17 +90,15 @@ pub(crate) async fn end<M: Machine>(shared: &Shared<M>, pledge: &Pledge, members
     };
     let by_the_witness = async {
         sleep(HEAD_START).await;
-        while ask_witness(shared, |witness| witness.add(pledge.ended())).await.is_err() {
+        while !(ask_witness(shared, |witness| witness.list()).await.is_ok_and(|notes| pledge.is_known_by(&notes))
+            && ask_witness(shared, |witness| witness.add(pledge.ended())).await.is_ok())
+        {
             sleep(RETRY).await;
         }
     };
     tokio::select! {
         () = by_the_holder => {}
         () = by_the_witness => {}
-    }
-    if let Some(witness) = shared.config.witness.clone() {
-        let note = pledge.given();
-        tokio::spawn(async move { timeout(WITNESS_PATIENCE, witness.remove(note)).await });
     }
 }
 

@@ -41,6 +41,11 @@ impl Pledge {
         format!("{:016x}.ended", self.id)
     }
 
+    /// Only such a witness can end it. An old image would go by that one, and not by another that has taken its place.
+    pub fn is_known_by(&self, notes: &[String]) -> bool {
+        notes.contains(&self.given()) || notes.contains(&self.ended())
+    }
+
     pub fn stands_by(&self, notes: &[String]) -> bool {
         notes.contains(&self.given()) && !notes.contains(&self.ended())
     }
@@ -82,7 +87,7 @@ impl Pledges {
         (self.own, self.held, self.asked) = (stored.map_or(Own::Free, Own::Ending), None, BTreeSet::new());
     }
 
-    fn own(&self) -> Option<&Pledge> {
+    pub fn own(&self) -> Option<&Pledge> {
         match &self.own {
             Own::Free => None,
             Own::Storing(pledge) | Own::Offered((pledge, _)) | Own::Ending(pledge) => Some(pledge),

@@ -97,12 +97,33 @@ async fn an_image_from_before_the_other_two_went_on_does_not_vote() {
 }
 
 #[tokio::test]
+async fn a_member_whose_disk_is_trusted_still_tells_the_witness() {
+    let mut cluster = Cluster::started(3).await;
+    let [giver, holder, third] = &one_down(&mut cluster).await[..] else { unreachable!() };
+    cluster.take_image(giver);
+    cluster.stop(giver).await;
+    cluster.cut(holder, true);
+    cluster.trust_disks = true;
+    cluster.start(giver);
+    cluster.trust_disks = false;
+    cluster.start(third);
+    cluster.grow_to(3).await;
+    cluster.stop(third).await;
+    cluster.stop(giver).await;
+    cluster.put_copy_back(giver);
+    cluster.reboot(giver);
+    cluster.cut(holder, false);
+    cluster.start(giver);
+    assert_eq!(cluster.read(giver).await, Err(Unavailable::Unproven));
+}
+
+#[tokio::test]
 async fn the_third_returns_while_the_witness_is_away() {
     let mut cluster = Cluster::started(3).await;
     let ranks = one_down(&mut cluster).await;
     take_witness_away(&cluster);
     cluster.start(&ranks[2]);
-    cluster.expect_everywhere(&[]).await;
+    eventually(async || ranks.iter().all(|name| !cluster.member(name).status().is_pledged).then_some(())).await;
     cluster.stop(&ranks[0]).await;
     cluster.expect_everywhere(&cluster.grow_to(2).await).await;
 }
@@ -113,7 +134,8 @@ async fn a_member_that_has_lost_both_its_holder_and_the_witness_waits_for_either
         let mut cluster = Cluster::started(3).await;
         let [giver, holder, third] = &one_down(&mut cluster).await[..] else { unreachable!() };
         let list = cluster.grow_to(2).await;
-        let notes = take_witness_away(&cluster);
+        // An empty one in its place is no better than none.
+        let notes = std::mem::replace(&mut *cluster.witness.0.lock(), is_told.then(BTreeSet::new));
         cluster.stop(holder).await;
         // A restart does not free it.
         cluster.stop(giver).await;
@@ -122,6 +144,7 @@ async fn a_member_that_has_lost_both_its_holder_and_the_witness_waits_for_either
         tokio::time::sleep(A_WHILE / 2).await;
         assert_eq!(cluster.read(giver).await, Err(Unavailable::Pledged(holder.clone())));
         if is_told {
+            take_witness_away(&cluster);
             cluster.stop(giver).await;
             cluster.trust_disks = true;
             cluster.start(giver);
@@ -129,6 +152,14 @@ async fn a_member_that_has_lost_both_its_holder_and_the_witness_waits_for_either
             *cluster.witness.0.lock() = notes;
         }
         cluster.expect_everywhere(&list).await;
+
+        if is_told {
+            // The operator's word is needed only once.
+            cluster.stop(giver).await;
+            cluster.trust_disks = false;
+            cluster.start(giver);
+            cluster.expect_everywhere(&list).await;
+        }
     }
 }
 
