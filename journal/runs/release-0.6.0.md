@@ -31,23 +31,47 @@ The first version is cheaper in every node, and quicker when the whole country r
 
 ## Harsh chaos
 
+`bench chaos --cellular --variant harsh --workload hard --hubs 40 --seconds 1800`, with its data in memory. Builds and tests shared the 32 cores, though the run had first claim on them.
+
 The first try, of be8ba250 and seed 7601, ended at its first power cut after three minutes, since the machine lacked xfsprogs. It was never judged. The lab does not look for that program before it starts.
+
+**The second failed, with 2,416 violations.** All 110,799,435 readings counted and were archived, and none of 1,727,637 rows was wrong. The load was 67 to 375, some thread was waiting for a core for 37 to 97% of the time, 1,602 batches were slow, and one packet was 2 s late.
+
+| Violations | What they were | Whose |
+|---|---|---|
+| 32 of excursions | One withdrawn entry, in each list that had it | The checker's: see below |
+| 1 of alarms | None named a copy of d0209 within 50 s | Not traced. It fell in the worst starvation, at a load of 250 to 340, and just after every root had lost power |
+| 2,376 of progress | Only 40 are printed. Depots were stale, and roots silent for up to 79 s. At the end a row was a minute behind for d0445, and its window did not settle | Not traced. The longest silence came as the load passed 190, and the roots' own logs say that they were answering during most of it |
+| 7 of a late archive | Those printed were 120 to 132 s behind, where 120 are allowed | Not traced |
+
+Time was waived for 67%, recovery's p50 and p99 were 11 and 171 s, and the worst minute was 1.84%. One hub that was throttled for 90 s sent 12% of its part, where a quarter is demanded.
+By their logs, the roots answered 23, 33, 23 and 53 s after the four restores. In 0.5.0 that took 6 to 14 minutes.
+
+**The excursion.** A sensor read 6.76 against a limit of 6.5, and then its logger held back 39 readings. The next live reading, 7.02, and the first of the late ones, 6.5, were logged in one millisecond and in that order.
+Between them, 6.76 and 7.02 were a true run of 40 s. The depot listed just that, and withdrew it. The checker replays late readings by the millisecond, in `Finder::of_stay`, so it never sees that state. It has not been mended, and can fail another run in the same way.
 
 ## Beside Prometheus
 
-`tiertrack-lab federation SYSTEM --hubs 4 --workload hard`, at be8ba250, with Prometheus 2.42 and `--sparse --hold --per-query --federate-ms 10000 --scrape-ms 10000`. The two ran side by side on a busy machine.
-Calm runs had `--seconds 130` and seeds 7601 to 7603. One more had `--seconds 120 --outage hub-death --outage-seconds 120`.
+`tiertrack-lab federation SYSTEM --hubs 4 --workload hard`, with Prometheus 2.42 and `--sparse --hold --per-query --federate-ms 10000 --scrape-ms 10000`. The two ran side by side on a busy machine, once for each of two builds. The README has the later.
+Calm runs had `--seconds 130` and seeds 7601 to 7603. One more had `--seconds 120 --outage hub-death --outage-seconds 120`. Only windows that lay wholly within a run are counted, so their number varies.
 
-| | tiertrack | Prometheus |
-|---|---|---|
-| Share, % | 0.438, 0.448, 0.440 | 4.70, 4.71, 4.68 |
-| Age p99, s | 2.12, 2.06, 2.09 | 25.9, 27.5, 26.1 |
-| Uplink, B/s | 158, 156, 157 | 120, 120, 120 |
-| A hub's cores; MB | 0.024 to 0.025; 72 to 75 | 0.058 to 0.060; 105 to 106 |
-| The control room's | 0.025 to 0.026; 79 to 81 | 0.009 to 0.010; 81 to 84 |
-| Rows missing with a hub dead, of 2,433 | 0 | 205 to 210 |
-| Windows' rows that were exact after that run, of 456 | 456 | 111 |
-| ... after the calm runs, of 450 | 450 | 146 |
+| | be8ba250 | Prometheus | 10808c45 | Prometheus |
+|---|---|---|---|---|
+| Share, % | 0.438, 0.448, 0.440 | 4.70, 4.71, 4.68 | 0.424, 0.433, 0.459 | 4.70, 4.73, 4.71 |
+| Age p99, s | 2.12, 2.06, 2.09 | 25.9, 27.5, 26.1 | 2.11, 2.18, 2.14 | 27.4, 27.8, 28.2 |
+| Uplink, B/s | 158, 156, 157 | 120, 120, 120 | 157, 161, 160 | 119, 120, 120 |
+| A hub's cores; MB | 0.024 to 0.025; 72 to 75 | 0.058 to 0.060; 105 to 106 | 0.027 to 0.031; 74 to 75 | 0.061 to 0.077; 103 to 117 |
+| The control room's | 0.025 to 0.026; 79 to 81 | 0.009 to 0.010; 81 to 84 | 0.027 to 0.031; 81 to 82 | 0.010 to 0.013; 82 to 92 |
+| Rows missing with a hub dead, of 2,433 | 0 | 205 to 210 | 0 | 204 to 214 |
+| Windows' rows that were exact after that run | 456 of 456 | 111 | 304 of 304 | 78 |
+| ... after the calm runs | 450 of 450 | 146 | 149 of 149 | 49 |
+
+So Prometheus's windows are mostly inexact with no fault at all, since it samples.
+
+## What hubs send each other
+
+`tiertrack generate --hubs 4 --workload hard` ran under `up --spread`, on loopback with packets of 1,500 bytes. After 90 s, nftables counted the IP bytes between the hubs' addresses for 60 s.
+Seeds 7601 to 7603 of 10808c45 gave 14.7, 14.6 and 14.6 kB/s for each hub. Seed 7601 of 29a0faba gave 45.9.
 
 ## Beside VictoriaMetrics
 
