@@ -53,7 +53,7 @@ impl History {
             History::by_receipts(fleet, sent, sent.losses.first().map_or(sent.batches.len(), |it| it.batches));
         let by_log = sent.log.as_ref().map(|log| {
             let (batches, steps) = Witness { fleet, depot, sent, watched, faults }.check(log, found);
-            History::new(batches, steps)
+            History::new(in_order_of_receipts(fleet, sent, batches), steps)
         });
         for History { batches, .. } in [&by_receipts].into_iter().chain(&by_log) {
             if let Some([earlier, later]) = batches.array_windows().find(|[earlier, later]| later.0 < earlier.0) {
@@ -124,4 +124,20 @@ impl History {
     pub fn readings(&self) -> u64 {
         self.counts[self.batches.len()]
     }
+}
+
+/// A log's lines do not say which of one millisecond came first, and so which were late. Their receipts do, unless they have been logged again.
+fn in_order_of_receipts(fleet: &Fleet, sent: &Sent, batches: Vec<(Ms, Vec<Reading>)>) -> Vec<(Ms, Vec<Reading>)> {
+    let mut receipts = HashMap::<_, Vec<_>>::new();
+    sent.batches.iter().for_each(|batch| receipts.entry(batch.logged_at).or_default().push(&batch.taken));
+    let (key, mut parts) = (|it: &Reading| (fleet.name_of(it.sensor), it.time), Vec::new());
+    for (at, mut rest) in batches {
+        for taken in receipts.get(&Some(at)).and_then(|all| all.split_last()).into_iter().flat_map(|it| it.1) {
+            let own = HashSet::<_>::from_iter(taken.iter().map(key));
+            let part = Vec::from_iter(rest.extract_if(.., |it| own.contains(&key(it))));
+            parts.extend((!part.is_empty()).then_some((at, part)));
+        }
+        parts.push((at, rest));
+    }
+    parts
 }

@@ -4,9 +4,10 @@ use std::sync::LazyLock;
 
 use tiertrack_check::Ms;
 use tiertrack_check::excursions::{Excursions, Listed, Listing, Rule};
+use tiertrack_check::sent::Batch;
 use tiertrack_check::violation::Kind::{self, *};
 
-use crate::honest::{Run, T2, at, covered_to};
+use crate::honest::{Run, T2, at, covered_to, log_without};
 use crate::{HONEST, LAST, found};
 
 static WARM: LazyLock<Run> = LazyLock::new(|| {
@@ -73,6 +74,23 @@ fn a_run_that_a_late_reading_splits_must_be_corrected() {
     assert_eq!(found_with(vec![listed_from(67)]), [Excursion]);
     assert_eq!(found_with(vec![withdrawn(67)]), [Excursion]);
     assert_eq!(found_with(vec![listed_from(72), withdrawn(60)]), [Excursion]);
+}
+
+/// The live reading of 78 s makes a run from 67 s. That of 70 s disproves it, and is logged in the same millisecond.
+#[test]
+fn a_run_may_be_withdrawn_in_the_millisecond_that_listed_it_but_only_if_its_readings_came_first() {
+    for (place, expected) in [(79, &[][..]), (78, &[Excursion])] {
+        let mut sent = HONEST.sent.clone();
+        let own = &mut sent[1];
+        let readings = own.batches.iter_mut().flat_map(|batch| &mut batch.taken).filter(|it| it.sensor == T2);
+        readings.filter(|it| [67, 68, 69, 78].map(at).contains(&it.time)).for_each(|it| it.value = 20.0);
+        let taken = own.batches[87].taken.extract_if(.., |it| it.time == at(70)).collect();
+        own.batches.insert(place, Batch { taken, ..own.batches[78].clone() });
+        own.log = Some(log_without(own, usize::MAX..=usize::MAX));
+        let (honest, mut excursions) = (Run::of(sent), under("value > 15"));
+        observe(&mut excursions, 150, vec![Listed { withdrawn: true, end: Some(at(67)), ..listed_from(67) }]);
+        assert_eq!(found(|run| *run = Run { excursions, ..honest }), expected);
+    }
 }
 
 /// The run is from 72 s to 77 s. Its first reading comes at 85 s, and the one before that at 86 s.
