@@ -48,7 +48,7 @@ Time was waived for 67%, recovery's p50 and p99 were 11 and 171 s, and the worst
 By their logs, the roots answered 23, 33, 23 and 53 s after the four restores. In 0.5.0 that took 6 to 14 minutes.
 
 **The excursion.** A sensor read 6.76 against a limit of 6.5, and then its logger held back 39 readings. The next live reading, 7.02, and the first of the late ones, 6.5, were logged in one millisecond and in that order.
-Between them, 6.76 and 7.02 were a true run of 40 s. The depot listed just that, and withdrew it. The checker replays late readings by the millisecond, in `Finder::of_stay`, so it never sees that state. It has not been mended, and can fail another run in the same way.
+Between them, 6.76 and 7.02 were a true run of 40 s. The depot listed just that, and withdrew it. That depot later lost its disk, so the checker went by its log, whose lines it sorts by time within a millisecond. The late reading then passed for one in order. It now takes their order from the receipts.
 
 ## Beside Prometheus
 
