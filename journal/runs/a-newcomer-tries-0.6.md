@@ -54,4 +54,4 @@ The changelog was held to the subjects of the product's commits since 29a0faba, 
 Its gains went from 4.6 kB to 3.2 kB, by naming small fixes by their kind, as earlier releases do.
 
 `docs/` and the top-level documents had 924,677 bytes at 29a0faba, and 930,218 before this trial. A search for sentences that are nearly the same found a few dozen pairs, most of them a promise beside its guide, and those were left.
-The real repetition was in the generated `docs/cli.md`, where 43 commands had the same four options. Giving those once saved 20.6 kB. So the total is now smaller than it was, though the written guides together are longer.
+The real repetition was in the generated `docs/cli.md`, where 43 commands had the same four options. Giving those once saved 20.6 kB. The total was then 911,675. Without that page it was 844,321, against 846,065.
