@@ -25,6 +25,9 @@ impl State {
             return;
         }
         for id in 0..self.catalog.depots.len() as DepotId {
+            if self.owes_archive(id) {
+                self.forget_failed_places(id);
+            }
             let depot = &self.depots[id as usize];
             let (round, last) = (depot.rounds_undrained, depot.via.unwrap_or(self.catalog.depots[id as usize].home));
             if !self.owes_archive(id)

@@ -34,7 +34,9 @@ use super::liveness::Liveness;
 use super::ownership::Ownership;
 use tiertrack_protocol::message::{CohortId, Home, Place, Presence, Request, RootToHub, Standby, Verdict, tag};
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::{ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, STALE_AFTER, STEADY};
+use tiertrack_protocol::timing::{
+    ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, MINUTE, STALE_AFTER, STEADY,
+};
 
 /// A hub is given so many depots whose configs it lacks before their next choice is given as many.
 const MOVES_IN_A_ROUND: usize = 128;
@@ -444,6 +446,17 @@ impl State {
                 self.placement.called.extend(depots.iter().map(|&id| (id, self.now)));
                 self.tell(hub, RootToHub::Stranded(depots));
             }
+        }
+    }
+
+    /// Takes back the places of a depot that has not been heard of for a minute. It may have been placed after its death, at a hub that
+    /// had yet to miss it. If that hub asks for it after all, it is refused, and the depot is placed again.
+    pub(super) fn forget_failed_places(&mut self, id: DepotId) {
+        let depot = &self.depots[id as usize];
+        let is_lost = self.hub_of(id).is_none() && depot.liveness.is_older(self.now, MINUTE + self.leeway(id));
+        let is_placed = depot.ownership.placed_at().next().is_some();
+        if is_lost && is_placed && !self.placement.moves.contains_key(&id) && !self.is_at_work(id) {
+            self.depots[id as usize].ownership.forget_places();
         }
     }
 

@@ -50,3 +50,18 @@ fn a_depot_carries_on_wherever_in_that_it_comes_back() {
         assert_eq!((world.unstored(1), source(&mut world).unarchived), (0, None));
     }
 }
+
+/// Three roots see the hub die at once, and place the depot at a hub that has yet to miss it.
+#[test]
+fn a_dead_depots_copy_is_archived_though_it_was_placed_after_its_death() {
+    for gap in (0..10_000).step_by(2500) {
+        let mut plan = Plan { has_archive: true, roots: 3, ..calm(3, 2) };
+        plan.tuning.archive_every = Duration::from_secs(5);
+        let mut world = running(plan);
+        let steps = [(Action::ArchiveDown { millis: 60_000 }, 30_000), (WIPE, gap), (KILL_HOME, 500), (START_HOME, 0)];
+        play(&mut world, &steps);
+        assert!(world.unstored(1) > 0);
+        world.run_for(150_000).unwrap();
+        assert_eq!(world.unstored(1), 0, "its hub died {gap} ms after it");
+    }
+}
