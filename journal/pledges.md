@@ -36,7 +36,7 @@ Three voters are P, H and T. P *pledges* to H: it neither sends Raft's calls to 
 
 So H's floor serves P and T alike. An old image that is admitted helps no candidate below the floor, and does not stand until it has caught up, just as when a leader vouches.
 
-It assumes what admission did before, that only a minority forgets. It also assumes that the vault does not lose `ended` and yet keep `given`, as an old copy from just that spell would. That takes an old vault, an old root, a third down and the second cut off, all together.
+It assumes what admission did before, that only a minority forgets. It also assumes that the vault does not lose `ended` and yet keep `given`, as an old copy from just that spell would, or the original if the giver was pointed at a copy. That takes an old vault, an old root, a third down and the second cut off, all together.
 An empty vault vouches for nothing, and one whose log lags is not read at all.
 
 ## The price

@@ -29,3 +29,5 @@ Each of these has a test that is expected to fail.
   would be worked out twice. Even then the bytes can change after they were compared. So states are compared every few seconds, and the rest is left to memory that corrects errors.
 - **An entry that no root can apply.** It may have failed half-way, and one root cannot tell a bug from its own bad memory, so to skip it could part the roots' states or drop an acknowledged change that
   some root did apply. It takes a bug that is not known, and stopping is the one course that gives no wrong answer.
+  If every root fails at it on replay, a skip that all agree on could be safe. But the vault has the entry before any root applies it, so the skip would have to be written there and in every later position,
+  and whoever sent the command would send it again. That was not built.
