@@ -347,6 +347,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [The outside check learns the vault, epochs and imports](runs/outside-check-of-0.6.md)
 - [The outside check learns edits, outages, files and tokens that end](runs/outside-check-of-edits-and-outages.md)
 - [A second reading of the judges that changed for 0.6](runs/second-reading-of-judges-for-0.6.md)
+- [A trial of pledges, by someone who wrote none of them](runs/trial-of-pledges.md)
 - [A second reading of the judges that came with the rebase](runs/rebase-second-reading.md)
 - [A second reading of the tests that came with quiet depots, rations and depots' own lists](runs/growth-second-reading.md)
 - [A second reading of the tests that came with release 0.4.0](runs/release-second-reading.md)

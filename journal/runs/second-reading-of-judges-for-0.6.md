@@ -17,3 +17,24 @@ They also read each hunk of a test that removes an assertion. Nothing was built 
 | A test's check that the budget is short fell from 70% to 50% for two limits | Yes | It is a precondition, and a lower limit was added under the old figure |
 | The guard on a restore after a backlog rose from 80% to 82% | Yes | **Wrong.** It hid [a regression](../bugs/restore-after-a-backlog-passes-78-percent.md) |
 | The long storm has no gate on others' lag | No | That variant is new, and the others keep theirs |
+
+## The last changes
+
+Another reader did the same from be8ba250 to 17e98cf0, again by reading alone.
+
+| Change | Looser? | Verdict |
+|---|---|---|
+| The checker follows a hole with no break | Yes | The archive may lack a batch only if its source says so, and faults struck its depot and two hubs. **Wider than its words:** any other hub stands for the watcher, and a path that drops in the last 30 s excuses all the time before |
+| A depot that then breaks may be stale while the archive is away, and a new disk may take readings that turn pending | Yes | The guide to the API has both. The first needs a break at that very coverage |
+| No row is demanded for a window whose every term was taken back | Yes | It has no true row |
+| If one of two replays owes, both are made to, and owed runs are masked | Yes | Values are still compared, and the judge of excursions demands those runs |
+| An alarm may wait 2 s more, and the time with no leader, for each election after the first | Yes | Late and not wrong. The 2 s is the step in which waits are committed. The guide does not give it |
+| A note is judged by the windows that the roots had, and a window that slow roots end owes no page | Yes | Only for an excursion that was owed nothing before that change |
+| A run that is too short may be listed beside log that is shown as `unread` | Yes | **The promise was weakened with the judge.** The list marks it, and it errs towards a page |
+| The outside check: owed runs, a clone during an epoch, a sliding query's start, notes by rule, and pending readings at a new disk | Yes | Each is bounded by what the product itself states, and every debt must be paid in the end |
+| The outside check lets the reader be refused during an epoch | Yes | **The product changed, and the judge followed.** The reader now waits where it could have left readings out. Its guide says so |
+| The outside check's stored record has no reply that breaks `reader_late` | No | A live run still fails on one, and that is a known issue |
+| A test of a queue times the logged release, and not a reading's counting | Yes | It still tells 10 s from a broker's 60. It no longer bounds the 12 s until that reading counts |
+| A queued message with no time now counts after a move | No | The test demands the new behaviour as exactly as it did the old |
+| The guard on a restore after a backlog fell from 82% to 80% | Stricter | It undoes the wrong change above |
+| The checker orders one millisecond's readings by their receipts | No | It knows more, and a test rejects the other order |
