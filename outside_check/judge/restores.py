@@ -1,6 +1,6 @@
 """The vault and epochs: what the roots said of each. The other judges see that a restore loses no more than it may."""
 
-from ..fleet import READER, ROOTS
+from ..fleet import ROOTS
 from ..record import EPOCH_REFUSAL, Call
 from .facts import Facts
 from .verdict import Promise, Verdict
@@ -29,9 +29,9 @@ def judge(facts: Facts, verdict: Verdict) -> None:
             ended_at = max((it.sent for it in acceptances if it.succeeded and it.received < call.sent), default=0)
             has_cause = any(ended_at < epoch.ended < call.received for epoch in record.epochs())
             verdict.check(Promise.VAULT, has_cause, "an epoch has no cause", call)
-            # The reader needs the sources to say what it lacks.
-            is_answer = call.path.startswith(("answers", "sources")) or call.node == READER
-            verdict.check(Promise.EPOCH, is_answer, "more than answers are refused", call)
+            verdict.check(
+                Promise.EPOCH, call.path.startswith(("answers", "sources")), "more than answers are refused", call
+            )
 
 
 def _judge_status(facts: Facts, call: Call, verdict: Verdict) -> None:

@@ -124,20 +124,20 @@ fn time_in(zone: Zone, option: &str, text: &str) -> Result<Time, Refusal> {
 }
 
 /// The depots that the roots have these sensors at. The archive knows of a move only once the new depot has stored a reading.
-fn homes(asker: &Asker, sensors: &[String]) -> anyhow::Result<BTreeMap<String, String>> {
-    let mut homes = BTreeMap::new();
+/// It also gives any failure to ask, after which a sensor that the archive lacks may yet exist.
+fn homes(asker: &Asker, sensors: &[String]) -> (BTreeMap<String, String>, Option<client::Error>) {
+    let (mut homes, mut failure) = (BTreeMap::new(), None);
     for (root, sensor) in asker.root.iter().cycle().zip(sensors) {
         match root.get(&format!("/api/v1/history?sensor={}&from=0&to=0&points=1", escape(sensor))) {
             Ok(history) => homes.extend(history["depot"].as_str().map(|depot| (sensor.clone(), depot.to_owned()))),
             Err(client::Error::Refused { status: 404, .. }) => {}
-            // Otherwise a sensor that is new would pass for one that does not exist.
-            Err(error) if !asker.is_at_terminal() => return Err(error.into()),
             Err(error) => {
-                asker.note(format!("The root cannot say whether {sensor} has moved to another depot: {error}."))
+                asker.lack(format!("The root cannot say whether {sensor} has moved to another depot: {error}."));
+                failure = Some(error);
             }
         }
     }
-    Ok(homes)
+    (homes, failure)
 }
 
 /// The log times that are later than `after`, up to and including `to`, in words.

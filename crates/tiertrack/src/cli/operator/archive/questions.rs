@@ -223,7 +223,7 @@ fn remark_on(asker: &Asker, findings: &Findings, period: &Range<Time>) -> anyhow
     shortfalls::tell_of(asker, &findings.depots);
     remark_on_readings(asker, findings);
     uploads::tell_of_fleet(asker, findings);
-    uploads::tell_of_depots_away(asker, &findings.depots)?;
+    uploads::tell_of_depots_away(asker, &findings.depots);
     shortfalls::tell_of_labels(asker, &findings.unlabelled)?;
     block_on(async {
         let archive = Archive::open(&asker.location)?;

@@ -44,7 +44,7 @@ pub fn run(Args { asked, archive, client }: Args) -> anyhow::Result<()> {
 impl Asked {
     pub fn write(&self, asker: &Asker, out: impl Write) -> anyhow::Result<()> {
         let (Asker { archive, .. }, sensor, given) = (asker, &self.sensor, self.period.read()?);
-        let (period, homes) = (given.range()?, homes(asker, std::slice::from_ref(sensor))?);
+        let (period, (homes, failure)) = (given.range()?, homes(asker, std::slice::from_ref(sensor)));
         let is_in_fleet = !homes.is_empty();
         block_on(async {
             let is_narrowed = !asker.only().is_all();
@@ -59,7 +59,8 @@ impl Asked {
             let is_archived = selection.coverage_of(sensor).next().is_some();
             let is_theirs = life.as_ref().map_or(is_archived, |it| it.subjects.iter().any(|it| asker.may_see(it)));
             if !(asker.is_at_terminal() || is_in_fleet || is_theirs) {
-                return Err(Refusal::NotFound(format!("there is no sensor named {sensor}")).into());
+                let unknown = Refusal::NotFound(format!("there is no sensor named {sensor}"));
+                return Err(failure.map_or(unknown.into(), Into::into));
             }
             if let Some(stored) = stored {
                 let depots = selection.coverage_of(sensor).map(|it| it.0).collect();
@@ -100,7 +101,8 @@ impl Asked {
                 }
             }
             shortfalls::tell_of(asker, &depots);
-            tokio::task::block_in_place(|| uploads::tell_of_depots_away(asker, &depots))
+            tokio::task::block_in_place(|| uploads::tell_of_depots_away(asker, &depots));
+            Ok(())
         })
     }
 }

@@ -60,14 +60,17 @@ pub fn are_filled(asker: &Asker, sensor: &str, gaps: &[Range<Time>]) -> Vec<Fill
 
 /// Names those of these depots that cannot be asked, though some of what has counted there is not archived. That may be readings of any age.
 /// The commands leave this out, since they must work with any root or none.
-pub fn tell_of_depots_away(asker: &Asker, depots: &BTreeMap<Arc<str>, Shortfall>) -> anyhow::Result<()> {
+pub fn tell_of_depots_away(asker: &Asker, depots: &BTreeMap<Arc<str>, Shortfall>) {
     let Some(root) = asker.root.as_ref().filter(|_| !asker.is_at_terminal() && !depots.is_empty()) else {
-        return Ok(());
+        return;
     };
     let named = depots.keys().filter(|_| depots.len() <= MOST_SENSORS).map(|it| format!("&depot={}", escape(it)));
     let (path, mut after) = (format!("/api/v1/sources?limit=5000{}", String::from_iter(named)), String::new());
     loop {
-        let page = root.get(&format!("{path}{after}"))?;
+        let page = match root.get(&format!("{path}{after}")) {
+            Ok(page) => page,
+            Err(error) => return asker.lack(format!("The root cannot say which depots are out of reach: {error}.")),
+        };
         for source in page["sources"].as_array().into_iter().flatten().filter(|it| it["stale"] == true) {
             let [archived_to, covered_to] = ["archived_to", "covered_to"].map(|it| source[it].as_i64().unwrap_or(-1));
             if let Some(depot) =
@@ -77,7 +80,7 @@ pub fn tell_of_depots_away(asker: &Asker, depots: &BTreeMap<Arc<str>, Shortfall>
                 asker.lack(format!("{depot} is out of reach, and what it logged {times} is not archived yet. That may have late readings."));
             }
         }
-        let Some(next) = page["next"].as_str() else { return Ok(()) };
+        let Some(next) = page["next"].as_str() else { return };
         after = format!("&after={}", escape(next));
     }
 }

@@ -86,7 +86,7 @@ pub fn page(Asked { subject, period, gap }: Asked, asker: &Asker) -> anyhow::Res
     let gap = gap.map(|gap| gap.as_millis() as Millis);
     let sight = asker.root.as_ref().map(Sight::of).transpose().context("cannot get the excursions from the root")?;
     let sight = sight.unwrap_or_default();
-    let (opened, homes) = (&asker.archive, homes(asker, subject.sensors_without_fleet())?);
+    let (opened, (homes, failure)) = (&asker.archive, homes(asker, subject.sensors_without_fleet()));
     let in_fleet = Vec::from_iter(homes.keys().cloned());
     let waiting = spinner("Reading the archive");
     let report = block_on(async {
@@ -98,7 +98,9 @@ pub fn page(Asked { subject, period, gap }: Asked, asker: &Asker) -> anyhow::Res
             let Sensor { name, labels, .. } = &life.guises[0];
             !labels.is_empty() || in_fleet.contains(name) || selection.coverage_of(name).next().is_some()
         };
-        ensure!(asker.is_at_terminal() || lives.iter().any(is_known), none_fits());
+        if !(asker.is_at_terminal() || lives.iter().any(is_known)) {
+            return Err(failure.map_or(none_fits().into(), Into::into));
+        }
         let start = period.from.or(selection.first_time());
         let fix = "the archive has no such readings; give --from to report that as a gap";
         let period = start.ok_or_else(|| Refusal::Mistaken(fix.into()))?..asked.end;
