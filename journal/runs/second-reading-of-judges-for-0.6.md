@@ -20,7 +20,7 @@ They also read each hunk of a test that removes an assertion. Nothing was built 
 
 ## The last changes
 
-Another reader did the same from be8ba250 to 17e98cf0, again by reading alone.
+Another reader did the same from be8ba250 to 4219b77f, again by reading alone.
 
 | Change | Looser? | Verdict |
 |---|---|---|
@@ -32,7 +32,7 @@ Another reader did the same from be8ba250 to 17e98cf0, again by reading alone.
 | A note is judged by the windows that the roots had, and a window that slow roots end owes no page | Yes | Only for an excursion that was owed nothing before that change |
 | A run that is too short may be listed beside log that is shown as `unread` | Yes | **The promise was weakened with the judge.** The list marks it, and it errs towards a page |
 | The outside check: owed runs, a clone during an epoch, a sliding query's start, notes by rule, and pending readings at a new disk | Yes | Each is bounded by what the product itself states, and every debt must be paid in the end |
-| The outside check lets the reader be refused during an epoch | Yes | **The product changed, and the judge followed.** The reader now waits where it could have left readings out. Its guide says so |
+| The outside check let the reader be refused during an epoch | Yes | **Wrong.** The judge had followed the product, against the promise that only answers are refused. 52ce95f0 mends the reader, and puts the judge back |
 | The outside check's stored record has no reply that breaks `reader_late` | No | A live run still fails on one, and that is a known issue |
 | A test of a queue times the logged release, and not a reading's counting | Yes | It still tells 10 s from a broker's 60. It no longer bounds the 12 s until that reading counts |
 | A queued message with no time now counts after a move | No | The test demands the new behaviour as exactly as it did the old |
