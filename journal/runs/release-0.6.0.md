@@ -29,6 +29,32 @@ No run had a violation or a slow batch. Cells have seeds 7601, 7602 and 7603.
 
 The first version is cheaper in every node, and quicker when the whole country returns. It also does less: no reading leaves its depot, and nothing is signed.
 
+## Against release 0.5.0, in turn
+
+29a0faba and 64ce003e took turns in the same way, on another such machine. The cores waited for the host for 5, 105 and 769 s in the old build's turns, and 74, 11 and 2,188 s in the new one's. No run had a violation, a slow batch or a wrong count.
+
+| Run | Figure | 29a0faba | 64ce003e |
+|---|---|---|---|
+| `calm` | Lag p99, ms | 2,577, 2,576, 2,576 | 2,618, 2,629, 2,686 |
+| | Steady share, % | 0.297, 0.300, 0.294 | 0.301, 0.301, 0.287 |
+| | Steady uplink, B/s | 145, 145, 143 | 145, 143, 143 |
+| | MB of a depot; a hub; the root | 29; 66 to 69; 182 to 189 | 32 to 33; 68 to 70; 197 to 200 |
+| | Their thousandths of a core | 2.3 to 2.5; 46 to 48; 195 to 208 | 1.9 to 2.6; 42 to 45; 193 to 238 |
+| `reparent` | Recovery, ms | 706, 806, 812 | 1,246, 832, 971 |
+| `failover` | Recovery, ms | 1,121, 1,270, 1,287 | 1,167, 1,257, 1,339 |
+| `storm` | Recovery, ms | 1,298, 1,368, 1,517 | 1,826, 1,390, 1,515 |
+| | Catch-up, kB, where the lab allows 20 | 19.3, 17.9, 18.7 | 20.9, 20.6, 12.6 |
+| `country` | Recovery, ms | 3,351, 2,933, 3,794 | 3,468, 2,940, 3,522 |
+| Twenty times | Founding, s | 12.4, 11.8, 11.3 | 5.8, 5.8, 7.0 |
+| | Every depot returns, s; moves | 22.5, 22.7, not in time; 1,253, 676, 88 | 15.3, 14.4, 21.4; 354, 118, 285 |
+| | A hub dies, ms | 517, 422, 28,278 | 423, 527, 558 |
+| | The busiest root's cores; peak MB | 1.17, 1.15, 1.01; 1,980, 2,124, 1,947 | 1.08, 1.11, 1.51; 3,034, 3,079, 3,084 |
+
+- **At Coldway's size no recovery is quicker.** [The quicker election](../word-of-a-death.md) is in this build, and its 0.3 s does not show against 0.5.0. Against be8ba250, on the other machine, the median fell by 0.04 s.
+- **A hub's death was slower on each seed.** be8ba250 had taken 693 to 850 ms, so it is either chance or a change between the two. We did not find out which.
+- **Lag's p99 is about 45 ms worse** in both sets of turns, and a depot is 4 MB larger. Neither was traced.
+- **At twenty times the size, founding takes half as long, and a return a third less,** for half as much memory again. [The allocator](../large-heaps.md) is the likely cause of both.
+
 ## Harsh chaos
 
 `bench chaos --cellular --variant harsh --workload hard --hubs 40 --seconds 1800`, with its data in memory. Builds and tests shared the 32 cores, though the run had first claim on them.
@@ -49,6 +75,9 @@ By their logs, the roots answered 23, 33, 23 and 53 s after the four restores. I
 
 **The excursion.** A sensor read 6.76 against a limit of 6.5, and then its logger held back 39 readings. The next live reading, 7.02, and the first of the late ones, 6.5, were logged in one millisecond and in that order.
 Between them, 6.76 and 7.02 were a true run of 40 s. The depot listed just that, and withdrew it. That depot later lost its disk, so the checker went by its log, whose lines it sorts by time within a millisecond. The late reading then passed for one in order. It now takes their order from the receipts.
+
+**The third was never judged.** It was of 10808c45 and seed 7602, at a load of 45 to 200. The lab's faults ended at 733 s, when it could not hold d0320's feeder for 15 s, and it wrote no record. [That is listed](../../docs/known-issues/stuck-or-late/a-depot-stopped-taking-readings-in-one-harsh-run.md).
+The roots had answered about 13 and 24 s after its two restores. No harsh run was made on a quiet machine, nor the three of 900 s that the targets are for.
 
 ## Beside Prometheus
 
@@ -73,6 +102,10 @@ So Prometheus's windows are mostly inexact with no fault at all, since it sample
 `tiertrack generate --hubs 4 --workload hard` ran under `up --spread`, on loopback with packets of 1,500 bytes. After 90 s, nftables counted the IP bytes between the hubs' addresses for 60 s.
 Seeds 7601 to 7603 of 10808c45 gave 14.7, 14.6 and 14.6 kB/s for each hub. Seed 7601 of 29a0faba gave 45.9.
 
+## Clinics
+
+`tiertrack-lab clinics` gave 8.5 and 14.9 MB a month at be8ba250, and 8.6 and 14.8 at 10808c45. Release 0.4.0 had 6.9 and 12.4, before signatures.
+
 ## Beside VictoriaMetrics
 
 This is Debian 12's 1.79.5, with its defaults. Each program was sent 40 readings a second for 30 s, was killed just after its last reply, and was started again. Three runs gave the same counts. With SIGTERM, all kept all 1,200.
@@ -82,6 +115,8 @@ This is Debian 12's 1.79.5, with its defaults. Each program was sent 40 readings
 | 1,200 | 1,160 | 0 | 800 |
 
 A first try sent them in 6 s, and VictoriaMetrics then kept none. On 1.112.0, vmagent with its uplink down had kept 1,000, so that 0 says more about the old release than about vmagent.
+
+Intake is in [BENCHMARKS.md](../../BENCHMARKS.md#a-depots-intake). Its last run of VictoriaMetrics was ended by our own time limit. The sender is Python, which may bound the peers' rates. A trial of the script on a busy machine, at be8ba250, gave 104,000 for the depot, 551,000 for vmagent and 769,000 for VictoriaMetrics.
 
 **The comparison of whole networks was not repeated.** It needs stream aggregation, which 1.79.5 lacks, and conda-forge has no build. At release 0.5.0, against 1.112.0 at 4 hubs, it gave these:
 
