@@ -77,7 +77,7 @@ By their logs, the roots answered 23, 33, 23 and 53 s after the four restores. I
 Between them, 6.76 and 7.02 were a true run of 40 s. The depot listed just that, and withdrew it. That depot later lost its disk, so the checker went by its log, whose lines it sorts by time within a millisecond. The late reading then passed for one in order. It now takes their order from the receipts.
 
 **The third was never judged.** It was of 10808c45 and seed 7602, at a load of 45 to 200. The lab's faults ended at 733 s, when it could not hold d0320's feeder for 15 s, and it wrote no record. [That is listed](../../docs/known-issues/stuck-or-late/a-depot-stopped-taking-readings-in-one-harsh-run.md).
-The roots had answered about 13 and 24 s after its two restores. No harsh run was made on a quiet machine, nor the three of 900 s that the targets are for.
+By their logs, the roots answered 16 and 22 s after they began to read the vault in its two restores. No harsh run was made on a quiet machine, nor the three of 900 s that the targets are for.
 
 ## Beside Prometheus
 
