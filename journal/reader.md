@@ -27,6 +27,14 @@ A request's parameters become the words of its command, and the same parser read
 - **The tutorial takes the first URL in `nodes.json` for the root's, and the last for the depot's.** A `reader` before or after `nodes` would break one of them. It comes first, with its `command` ahead of its `http`, and that command names a root.
 - **A process that is refused memory can hang** and not end. The test of the limit waited 30 s for a reply. With `RUST_BACKTRACE` set, the failure itself asks for memory. A job now has no backtraces, and aborts at any panic.
 
+## Speed
+
+[The benchmark](../BENCHMARKS.md#the-reader) came last, and should have come first. A year of one sensor is three times its decoding. A month of 1,200 sensors did not end in 120 s, where decoding takes 0.65 s.
+
+The cause is from reading the code, and was not profiled. A report takes one sensor at a time, and decodes each block up to that sensor. A block has about 200 sensors' days, so each is decoded about 100 times over.
+Each sensor also reads the log order of its first days, and asks the root for its excursions and its gaps. The command has always done so.
+The plan is to feed reports from the scanner that `ask` uses, which decodes each block once and takes 3.5 s for the same month, and to ask for a depot's excursions once.
+
 ## Late readings
 
 The outside check found the reader calling a period whole while late readings of it had counted and were not archived. Three ways in are closed: a depot that cannot be asked, an archive with no fleet yet, and a root that fails during a request.
