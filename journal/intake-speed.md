@@ -1,6 +1,6 @@
 # How fast a depot takes readings
 
-**Status.** It stands. The target of a million lines a second on two cores was missed.
+**Status.** It stands, but for the plain segments, which [were taken out](#plain-segments-were-taken-out). The target of a million lines a second on two cores was missed.
 
 **Problem.** A depot took 200,000 lines a second, and vmagent 940,000. Only the depot waits for the disk, but a profile showed that it was short of processor time: nearly 10 µs a reading, where the target allows 2.
 
@@ -46,3 +46,8 @@ It lives in the vocabulary, so a change of fleet empties it. A table for each ba
 
 **The floor, and what is left.** One thread judges, logs, packs, evaluates and signs, while the other core parses and is mostly idle. That thread needs about 1.8 µs a reading in a run that lasts, and then waits for the disk: once for each request, and several times for each segment.
 A million needs packing on another thread, and one sync for all the requests that wait. The copy also falls behind such a load, by 22 s after 10 million. It needs two hashes of SHA-256 for each reading.
+
+## Plain segments were taken out
+
+Leaving a full segment plain for 5 s gained about a fifth (726d64d1). The last run of the outside scripts then sent 400,000 readings in 4 s to a disk of 4 MB. They had fitted once packed. Now they filled it, there was no room to pack, and the depot still answered 507 after 30 s.
+Four runs in four failed. The change was reverted, so the rows above that have it overstate this release. To bring it back, pack at once whenever the disk is short.

@@ -127,3 +127,17 @@ Intake is in [BENCHMARKS.md](../../BENCHMARKS.md#a-depots-intake). Its last run 
 | A hub's MB; cores | 56; 0.030 | 19 to 20; 0.008 to 0.016 with vmagent alone, and 105; 0.032 with a store |
 | Extra uplink for a moved depot | 11 kB | 1.5 to 2 kB |
 | 275 queries: share; age p99 | 0.35%; 3.0 s | 19 to 20%; 12 to 13 s with rules every 2 s, and 4.3%; 28 s every 10 s |
+
+## New seeds
+
+20,000 were asked for, and 11,500 were run, half of them with `--owe`. Builds had most of the machine. A seed that is late may hide a worse failure, since these sweeps keep their deadlines.
+
+| Commit | First seeds | Seeds | Only late | More than late |
+|---|---|---|---|---|
+| be8ba250 | 8400000 | 3,250 | 43 | 6. Five were traced and mended, in the product or its judge, and one passes untraced |
+| dbc55e27 | 8500000 | 2,500 | 23 | 1 |
+| 4219b77f | 8600000, 8700000 | 5,750 | 58 | 10 |
+
+The last eleven are [open, and untraced](../../docs/known-issues/untraced-seeds.md). By kind: a lost disk is not shown, an excursion is wrongly taken for history or for none, and a debt is never paid, twice each.
+Once each: a true run is not listed, an excursion ends wrongly, a depot's list is not the roots', a step of time is not allowed, and a note and an excursion's extremes are wrong.
+Of the last 58, 56 had a depot stale that had a path. Of seeds 0 to 1,999 and the pinned ones, 14 are late and none is worse.

@@ -30,11 +30,8 @@ pub struct Scrub {
 impl Scrub {
     /// How long the next step can wait. Between rounds there is little to do, and waking a process has its cost.
     pub fn rest(&self, log: &DiskLog, now: Millis) -> Millis {
-        let is_busy = log.owes_packing
-            || !self.waiting.is_empty()
-            || !self.again.is_empty()
-            || self.round_at.is_none()
-            || self.next(log).is_some();
+        let is_busy =
+            !self.waiting.is_empty() || !self.again.is_empty() || self.round_at.is_none() || self.next(log).is_some();
         self.small_files_at.filter(|_| !is_busy).map_or(0, |at| at + SMALL_FILES - now).max(STEP)
     }
 
@@ -56,9 +53,6 @@ impl Scrub {
             log.survey()?;
             log.renew_guards()?;
             check_note(log)?;
-        }
-        if log.owes_packing {
-            log.pack_some();
         }
         if let Some(ready) = self.waiting.iter().position(|&(_, end)| Some(end) <= unneeded_to) {
             let (id, _) = self.waiting.swap_remove(ready);

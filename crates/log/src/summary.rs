@@ -69,9 +69,8 @@ impl Summariser {
         for reading in batch.counted() {
             self.sensors.resize(self.sensors.len().max(usize::from(reading.sensor) + 1), false);
             self.sensors[usize::from(reading.sensor)] = true;
-            match times.last_mut().filter(|last| (last.0..=last.1.saturating_add(1)).contains(&reading.time)) {
-                Some(last) => last.1 = last.1.max(reading.time),
-                None => times.push((reading.time, reading.time)),
+            if times.last().is_none_or(|last| last.0 != reading.time) {
+                times.push((reading.time, reading.time));
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tiertrack_query::{Log, Millis, Time};
+use tiertrack_query::{Log, Time};
 
 use crate::disk::is_out_of_room;
 use crate::length::Length;
@@ -10,11 +10,7 @@ use crate::names::{self, SegmentId};
 use crate::recent::Recent;
 use crate::reserve::{Reserve, with_room};
 use crate::segment::Segment;
-use crate::{Damage, DiskLog, Fault, SEGMENT_BYTES, branches, copies, folder, mirror, recovery};
-
-/// A segment stays plain until this long after it was begun. Within two beats, reports, rules and hubs each read all that is new, and a
-/// packed reading takes five times as long to read.
-const HOT_FOR: Millis = 5000;
+use crate::{Damage, DiskLog, Fault, branches, copies, folder, mirror, recovery};
 
 impl DiskLog {
     /// From now on keeps a mirror of its last segment, a copy of the others, its length, and some room in reserve.
@@ -87,21 +83,12 @@ impl DiskLog {
         short.map_or(Ok(()), |reserve| reserve.fill(&*self.synced.disk, note_bytes))
     }
 
-    /// Compresses the segment that just filled, or two older ones if that has been failing or put off. A segment is as safe
+    /// Compresses the segment that just filled, or two older ones if that has been failing. A segment is as safe
     /// plain as packed, so failure here fails no append.
     pub(crate) fn pack_some(&mut self) {
         let (reader, disk) = (&self.synced, &*self.synced.disk);
         let (Ok(first) | Err(first)) = reader.place_of(SegmentId::numbered(self.unpacked));
-        let hot_for = HOT_FOR * self.segment_bytes as Millis / SEGMENT_BYTES as Millis;
-        let cool_by = reader.end.last_time.filter(|_| !self.has_run_out).map_or(Time::MAX, |time| time - hot_for);
-        self.owes_packing = false;
-        for (no, place) in
-            (first..reader.len().saturating_sub(1)).filter(|&place| reader.is_plain(place) != Some(false)).enumerate()
-        {
-            if no == 2 || reader.start(place).is_ok_and(|start| start.logged_at > cool_by) {
-                self.owes_packing = true;
-                return;
-            }
+        for place in (first..reader.len() - 1).filter(|&place| reader.is_plain(place) != Some(false)).take(2) {
             let (id, pack) = (reader.id(place), || reader.read(place).and_then(Segment::pack));
             // Its mirror is about to go.
             let repair = || recovery::repair_sealed(disk, id, Some(reader.id(place + 1)));

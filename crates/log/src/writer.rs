@@ -38,11 +38,9 @@ pub struct DiskLog {
     /// The last segment, unless the next append has to start a new one.
     pub(crate) active: Option<Active>,
     pub(crate) next_number: u64,
-    pub(crate) segment_bytes: usize,
+    segment_bytes: usize,
     /// The oldest segment that may still need compressing.
     pub(crate) unpacked: u64,
-    /// That has been put off, and is left to the [scrub](crate::Scrub) if no more segments fill.
-    pub(crate) owes_packing: bool,
     pub(crate) recent: Recent,
     /// The last segment's readings, while there are searches.
     index: OnceCell<OwnTimeIndex>,
@@ -112,7 +110,6 @@ impl DiskLog {
         let plain = (0..synced.len()).rev().take_while(|&place| synced.is_plain(place) == Some(true));
         let mut log = DiskLog {
             unpacked: plain.last().map_or(next_number, |place| synced.id(place).number),
-            owes_packing: true,
             recent: Recent::starting_after(None),
             synced,
             active: None,

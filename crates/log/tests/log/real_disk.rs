@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 
 use fastrand::Rng;
-use tiertrack_log::{DiskLog, MAX_BATCH, Scrub};
+use tiertrack_log::{DiskLog, MAX_BATCH};
 use tiertrack_query::{Log, Reading, Time};
 
 use crate::workload::{Model, ops};
@@ -46,23 +46,4 @@ fn the_largest_batch_of_the_widest_numbers_comes_back() {
     log.append(0, 1, &readings[1..]).unwrap();
     log.append(1, 1, &[]).unwrap();
     assert!(log.reader().scan(-1, 0).unwrap().next().unwrap().unwrap().readings == readings[1..]);
-}
-
-#[test]
-fn a_burst_is_compressed_once_it_is_a_few_seconds_old_though_it_restarts_and_no_more_is_logged() {
-    let dir = tempfile::tempdir().unwrap();
-    let (mut log, mut scrub) = (DiskLog::open(dir.path()).unwrap(), Scrub::default());
-    let mirrors = || dir.path().read_dir().unwrap().filter(|it| format!("{it:?}").contains(".mirror")).count();
-    for logged_at in 0..6 {
-        let reading = |no| Reading { sensor: 0, time: 200_000 * logged_at + no, value: 1 };
-        log.append(logged_at, 1, &Vec::from_iter((0..200_000).map(reading))).unwrap();
-    }
-    for (now, left) in [(2000, 7), (6000, 1)] {
-        drop(log);
-        log = DiskLog::open(dir.path()).unwrap();
-        log.append(now, 1, &[]).unwrap();
-        (0..4).for_each(|_| scrub.step(&mut log, now, None).unwrap());
-        assert_eq!(mirrors(), left);
-    }
-    assert_eq!(log.reader().scan(-1, Time::MAX).unwrap().map(|it| it.unwrap().len()).sum::<usize>(), 1_200_000);
 }
