@@ -57,6 +57,17 @@ It has the fixes of faults 1, 2 and 7, and of part of 6. The short script of fau
 | 9404 | All | 203 | | | 6 |
 | 9304 | Storm, with no outage, epoch or clone | | 15: fault 8 | 5 | |
 
+## Runs of 4219b77f
+
+No row was wrong, and no reading, excursion or note was lost or doubled. **No seed kept every promise.** These runs still had the change of mistake 7, so their epochs were judged again without it, and passed.
+
+| Seed | Faults | Snapshots with a debt | `progress` | `reader_late` |
+|---|---|---|---|---|
+| 9501 | All | 207 | | 4 |
+| 9502 | All | 0 | 37, after an epoch | 3 |
+| 9503 | All | 0 | 30, after an epoch | 2 |
+| 9504 | All | 89 | 422, after an epoch that went back four minutes. Two depots were stale for over 200 s with no excuse, and a third for 10 s | 1 |
+
 ## What broke
 
 ### Faults of the product
@@ -100,3 +111,11 @@ Three demand answers that 0.6 withholds on purpose. A copy of each that waits, o
 | `moved_reading_counts_twice_after_restore` | Answers from restored roots that have heard one hub of two | `a_moved_reading_counts_once_though_restored_roots_first_hear_a_hub_that_missed_the_move` |
 | `lost_disk_after_restore_takes_present_labels` | The same | `readings_keep_their_labels_after_a_restore_though_their_hub_is_down_when_another_disk_comes` |
 | `second_upgrade_archives_the_first_ones_labels` | Answers after an upgrade that is done again, once the first has been taken back. The hub has heard of a later state, so that is an epoch | `the_labels_of_an_upgrade_that_was_undone_describe_nothing` |
+
+### At later commits
+
+At 10808c45, all pass but those three, whose copies do.
+
+At 4219b77f one more cannot run. `full_disk_never_trims` first sends 400,000 readings in four seconds to a disk of 4 MB, and that now gets 507, in five tries of five. One that kept trying still did after 30 s.
+It passes with 3 s between the batches, or with 16 MB, so its own bug has not come back. The likely cause is 726d64d1, which leaves segments plain for longer. That was not bisected. The change was taken out for it, and nothing here was run again after that.
+The other 184 pass.
