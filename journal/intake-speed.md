@@ -50,4 +50,4 @@ A million needs packing on another thread, and one sync for all the requests tha
 ## Plain segments were taken out
 
 Leaving a full segment plain for 5 s gained about a fifth (726d64d1). The last run of the outside scripts then sent 400,000 readings in 4 s to a disk of 4 MB. They had fitted once packed. Now they filled it, there was no room to pack, and the depot still answered 507 after 30 s.
-Four runs in four failed. The change was reverted, so the rows above that have it overstate this release. To bring it back, pack at once whenever the disk is short.
+Four runs in four failed. The change was reverted, and the script then passed. So the rows above that have it overstate this release. To bring it back, pack at once whenever the disk is short.
