@@ -41,6 +41,8 @@ fn every_sensor_shows_its_name_and_opens_at_the_top_of_a_phone() {
     page.resize(360, 740);
     page.click(".finder a", "unit-0-t");
     until("its excursions are listed", || page.texts(".excursion").len() == 30);
+    // The chart is above them, and moves the page by its height when it comes.
+    page.see(".history canvas", "");
     page.evaluate("scrollTo(0, 2000)");
     assert_eq!(page.evaluate("scrollY"), 2000);
     page.click(".excursion:last-child a", "unit-0-t");
