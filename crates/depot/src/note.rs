@@ -14,7 +14,7 @@ use super::former_profiles::waits_to_note;
 use super::numbering::Numbering;
 use super::{Depot, hearing};
 
-const NOTE_VERSION: u8 = 10;
+const NOTE_VERSION: u8 = 11;
 
 /// What a depot remembers from the root, so that it can log while cut off.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use tiertrack_query::{Evaluator, Layout, Log, Millis, SavedEvaluator, Time, is_g
 use tiertrack_protocol::Cursor;
 
 /// Totals of another format are ignored, so an earlier release's must be converted first.
-const TOTALS_VERSION: u8 = 7;
+const TOTALS_VERSION: u8 = 8;
 /// Totals are saved once the root has confirmed this much more log time, or this many more readings. Both are a small
 /// part of a segment, which holds about 35 minutes or 80,000 readings.
 const SAVE_AFTER: (Millis, u64) = (60_000, 10_000);

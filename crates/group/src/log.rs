@@ -37,7 +37,7 @@ use crate::types::{Entry, Id, LogId, Types, Vote, decode, encode};
 
 /// Entries mean what the machine makes of them, so this rises when that changes too. Replayed by another machine, they
 /// could lead to a state that was never served.
-pub(crate) const VERSION: u64 = 15;
+pub(crate) const VERSION: u64 = 16;
 const CHECKSUMS_SINCE: u64 = 11;
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 /// One row: the format's version, and the `Header`.

@@ -25,7 +25,7 @@ use crate::types::{Id, LogId, Meta, Types, Vote, decode};
 use crate::{Stream, Unavailable};
 
 /// It rises with the log's, since members that would apply an entry differently must not share a group.
-pub const VERSION: u16 = 15;
+pub const VERSION: u16 = 16;
 /// The largest proposal: twice the largest change that the API takes, since reports may share its entry.
 pub(crate) const MAX_BATCH: usize = 128 << 20;
 /// The largest state that a conversion can put in an entry.

@@ -24,7 +24,7 @@ impl Comparison {
         let parts = match (old.clone(), live.clone()) {
             (Shape::Named(old), Shape::Named(live)) => {
                 if self.seen.insert((old, live)) {
-                    self.assert_reads(&Release::V0_5.shapes().0[old], &self.live.0[live], old);
+                    self.assert_reads(&Release::V0_6.shapes().0[old], &self.live.0[live], old);
                 }
                 return;
             }
@@ -47,7 +47,7 @@ fn what_is_never_converted_has_gained_only_variants_at_the_end() {
     for name in ["Records", "HistoryEntry", "Facts"] {
         comparison.assert_reads(&Shape::Named(name), &Shape::Named(name), name);
     }
-    let [old, live] = [Release::V0_5.shapes(), comparison.live].map(|shapes| match &shapes.0["Cursor"] {
+    let [old, live] = [Release::V0_6.shapes(), comparison.live].map(|shapes| match &shapes.0["Cursor"] {
         Shape::Record(fields) => Shape::Record(fields[..READ_BY_HUBS].into()),
         other => panic!("a cursor is {other}"),
     });

@@ -1,4 +1,4 @@
-//! Reads what earlier releases stored. No other crate has code for them, or depends on this one's types.
+//! Reads what earlier releases stored. The state machines only keep the rules by which those releases' commands are replayed.
 //!
 //! ```text
 //! old bytes --decode, by that release's shapes--> Value --steps--> Value --serde, by name--> a live type
@@ -46,6 +46,7 @@ static SHAPES: LazyLock<Shapes> =
     LazyLock::new(|| Shapes::parse(concat!(include_str!("../shapes/0.3.0.txt"), include_str!("../shapes/0.1.0.txt"))));
 static SHAPES_OF_0_4: LazyLock<Shapes> = LazyLock::new(|| Shapes::parse(include_str!("../shapes/0.4.0.txt")));
 static SHAPES_OF_0_5: LazyLock<Shapes> = LazyLock::new(|| Shapes::parse(include_str!("../shapes/0.5.0.txt")));
+static SHAPES_OF_0_6: LazyLock<Shapes> = LazyLock::new(|| Shapes::parse(include_str!("../shapes/0.6.0.txt")));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Release {
@@ -54,6 +55,7 @@ enum Release {
     V0_3,
     V0_4,
     V0_5,
+    V0_6,
 }
 
 impl Release {
@@ -63,6 +65,7 @@ impl Release {
             Release::V0_1 | Release::V0_2 | Release::V0_3 => &SHAPES,
             Release::V0_4 => &SHAPES_OF_0_4,
             Release::V0_5 => &SHAPES_OF_0_5,
+            Release::V0_6 => &SHAPES_OF_0_6,
         }
     }
 

@@ -60,8 +60,9 @@ fn make_up(release: Release, shape: &Shape, field: &str, depth: usize, random: &
 }
 
 fn assert_fits<T: DeserializeOwned>(name: &'static str) {
-    for (release, seed) in
-        [Release::V0_3, Release::V0_4, Release::V0_5].into_iter().flat_map(|it| (0..2000).map(move |seed| (it, seed)))
+    for (release, seed) in [Release::V0_3, Release::V0_4, Release::V0_5, Release::V0_6]
+        .into_iter()
+        .flat_map(|it| (0..2000).map(move |seed| (it, seed)))
     {
         let mut bytes = Vec::new();
         make_up(release, &Shape::Named(name), "", 0, &mut SmallRng::seed_from_u64(seed), &mut bytes);
@@ -221,7 +222,14 @@ fn release_0_4_reads_past_the_entries_that_it_does_not_know() {
         Act::FleetShown { depot: 0, fleet: 1, at: 5 },
         Act::Upgraded { unsigned_to: 5, ahead: [].into() },
     ] {
-        let entry = Entry { version: 1, time: 2, who: "operator".into(), branch: 3, act, rests_on_edition: false };
+        let entry = Entry {
+            version: 1,
+            time: 2,
+            who: "operator".into(),
+            branch: 3,
+            act,
+            edition: tiertrack_query::Edition::Release0_4,
+        };
         let bytes = entry.to_bytes();
         assert!(is_read_by_release_0_4(&bytes), "release 0.4.0 cannot read past {entry:?}");
         assert_eq!(format!("{:?}", Entry::from_bytes(&bytes).unwrap()), format!("{entry:?}"));
@@ -232,7 +240,14 @@ fn release_0_4_reads_past_the_entries_that_it_does_not_know() {
 fn a_revival_is_known_to_stop_release_0_4_and_not_release_0_5() {
     use tiertrack_protocol::history::{Act, Entry};
     let act = Act::Revived { depot: 0, sensors: Vec::new() };
-    let entry = Entry { version: 1, time: 2, who: String::new(), branch: 3, act, rests_on_edition: false };
+    let entry = Entry {
+        version: 1,
+        time: 2,
+        who: String::new(),
+        branch: 3,
+        act,
+        edition: tiertrack_query::Edition::Release0_4,
+    };
     assert!(entry.stops_release_0_4() && !is_read_by_release_0_4(&entry.to_bytes()));
     assert!(!entry.stops_release_0_5() && Release::V0_5.decode("HistoryEntry", &entry.to_bytes()).is_ok());
 }

@@ -7,12 +7,13 @@ use tiertrack_mapping::Definition;
 use crate::{Catalog, Fleet, FleetEdit, Problems};
 
 /// Whose rules a change is made by.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Edition {
     /// Arithmetic is compared as it is written, a renamed column speaks for all of the past, and presets have fewer keys.
     Release0_4,
     /// Presets have no `device`, and `sent_by` is a label.
     Release0_5,
+    Release0_6,
     #[default]
     Present,
 }
@@ -29,7 +30,7 @@ impl Catalog {
         Ok(match self.edition {
             Edition::Release0_4 => present.iter().map(Definition::as_in_release_0_4).collect(),
             Edition::Release0_5 => present.iter().map(Definition::as_in_release_0_5).collect(),
-            Edition::Present => present,
+            Edition::Release0_6 | Edition::Present => present,
         })
     }
 }

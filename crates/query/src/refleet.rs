@@ -332,7 +332,7 @@ impl<'a> Merge<'a> {
 
     /// For each row of a whole fleet, its working sensor if that is its depot's next. Nearly all are, which spares a table of millions of names.
     fn in_order(&self, depot_ids: &HashMap<&String, usize>) -> Vec<Option<(DepotId, SensorNo)>> {
-        if self.edit.is_some() || self.catalog.edition != Edition::Present {
+        if self.edit.is_some() || self.catalog.edition < Edition::Release0_6 {
             return Vec::new();
         }
         let mut passed = vec![0; self.catalog.depots.len()];

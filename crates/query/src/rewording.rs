@@ -123,7 +123,7 @@ impl Query {
         let columns = |it: &Query| BTreeSet::from_iter(it.group_by.clone());
         let alike = |old: &Expression, new: &Expression| match edition {
             Edition::Release0_4 => old == new,
-            Edition::Release0_5 | Edition::Present => compute_alike(&normal_expression(old), &normal_expression(new)),
+            _ => compute_alike(&normal_expression(old), &normal_expression(new)),
         };
         let same_aggregate = match (&self.aggregate, &other.aggregate) {
             (Aggregate::Share { holds, fails }, Aggregate::Share { holds: new_holds, fails: new_fails }) => {

@@ -14,7 +14,7 @@ impl Catalog {
     pub(crate) fn column_of_senders(&self, fleet: &Fleet, edit: Option<&FleetEdit>) -> Option<usize> {
         let added = edit.into_iter().flat_map(|edit| &edit.changed_columns);
         let mut labels = self.schema.sensor_labels.iter().chain(&fleet.always_labels).chain(added);
-        let is_label = self.edition != Edition::Present || labels.any(|name| is_sent_by(name));
+        let is_label = self.edition < Edition::Release0_6 || labels.any(|name| is_sent_by(name));
         fleet.sensor_labels.iter().position(|name| is_sent_by(name)).filter(|_| !is_label)
     }
 

@@ -25,6 +25,7 @@ use crate::{Error, Release, SHAPES, Value, decode};
 const NOTE_OF_0_4: u8 = 8;
 /// Release 0.4.0 wrote the same, with fewer variants.
 const TOTALS_OF_0_5: u8 = 6;
+const TOTALS_OF_0_6: u8 = 7;
 /// Far more than the minute between two saves, and the reports that were on their way.
 const COPIED_PAST_TOTALS: Time = 3_600_000;
 
@@ -33,7 +34,8 @@ pub fn open(folder: &Path) -> io::Result<(DiskLog, bool)> {
     let mut log = DiskLog::open(folder)?;
     let mut note = log.note().map(stored_note).transpose()?.flatten();
     let saved = log.totals()?.unwrap_or_default();
-    let (totals, are_totals_recent) = (stored_totals(&saved)?, saved.starts_with(&[TOTALS_OF_0_5]));
+    let (totals, are_totals_recent) =
+        (stored_totals(&saved)?, matches!(saved[..], [TOTALS_OF_0_5 | TOTALS_OF_0_6, ..]));
     if note.is_none() && totals.is_none() {
         return Ok((log, false));
     }
@@ -137,6 +139,7 @@ pub fn note(old: &[u8]) -> Result<Option<Vec<u8>>, Error> {
 
 fn stored_note(old: &[u8]) -> Result<Option<Value>, Error> {
     let value = match old.split_first() {
+        Some((10, bytes)) => Release::V0_6.decode("SavedConfig", bytes),
         Some((9, bytes)) => Release::V0_5.decode("SavedConfig", bytes),
         Some((&NOTE_OF_0_4, bytes)) => Release::V0_4.decode("SavedConfig", bytes),
         Some((7, bytes)) => Release::V0_3.decode("SavedConfig", bytes),
@@ -183,6 +186,7 @@ pub fn totals(old: Vec<u8>) -> Vec<u8> {
 
 fn stored_totals(old: &[u8]) -> Result<Option<Value>, Error> {
     match old.split_first() {
+        Some((&TOTALS_OF_0_6, bytes)) => Release::V0_6.decode("Totals", bytes).map(Some),
         Some((&TOTALS_OF_0_5, bytes)) => Release::V0_5.decode("Totals", bytes).map(Some),
         Some((5, bytes)) => Release::V0_3.decode("Totals", bytes).map(Some),
         Some((4, bytes)) => Release::V0_2.decode("Totals", bytes).map(Some),

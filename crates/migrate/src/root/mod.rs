@@ -5,6 +5,7 @@ mod last_reports;
 mod recorded;
 #[cfg(test)]
 mod sliding;
+mod vault;
 mod with_reports;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use tiertrack_protocol::message::CohortId;
 use tiertrack_query::{Cell, DepotId, Fleet, Time, Version};
 use tiertrack_root::{Change, Command, Outcome, Reached, Remnant, State, WayBack};
 
+pub use self::vault::EarlierVault;
 use crate::{Error, Release, Value, first_release};
 
 fn release_of_log(version: u64) -> Result<Release, Error> {
@@ -23,6 +25,7 @@ fn release_of_log(version: u64) -> Result<Release, Error> {
         12 => Ok(Release::V0_3),
         13 => Ok(Release::V0_4),
         14 => Ok(Release::V0_5),
+        15 => Ok(Release::V0_6),
         _ => Err(Error::new(format!("no release wrote a log of format {version}"))),
     }
 }
@@ -34,6 +37,7 @@ fn release_of(snapshot: &[u8]) -> Option<Release> {
         13 => Some(Release::V0_3),
         14 => Some(Release::V0_4),
         15 => Some(Release::V0_5),
+        16 => Some(Release::V0_6),
         _ => None,
     }
 }
@@ -69,11 +73,15 @@ fn end_release(state: &mut State, release: Release) {
     if release == Release::V0_4 {
         state.end_release_0_4();
     }
-    state.end_release_0_5();
+    if release <= Release::V0_5 {
+        state.end_release_0_5();
+    }
+    state.end_release_0_6();
     match release {
         Release::V0_1 | Release::V0_2 | Release::V0_3 => state.part_stays_at_relabels(),
         Release::V0_4 => state.keep_way_back(WayBack::To0_4),
         Release::V0_5 => state.keep_way_back(WayBack::To0_5),
+        Release::V0_6 => state.keep_way_back(WayBack::To0_6),
     }
 }
 

@@ -1,7 +1,7 @@
 //! The logs of earlier releases' roots replay to what those releases had made of them.
 //!
 //! Each file in `logs` has a snapshot, the entries after it, and the state that its release had by the last. If this fails after a change
-//! to [`State::apply`], keep the old way where [`State::is_as_release_0_5`]. Never change the files.
+//! to [`State::apply`], keep the old way where [`State::is_as_release_0_6`]. Never change the files.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -64,7 +64,7 @@ fn every_recorded_log_replays_to_the_same_cursors_answers_excursions_and_notes()
 
 #[test]
 fn the_recorded_logs_have_something_of_each_kind_to_compare() {
-    for release in ["0.4.0", "0.5.0"] {
+    for release in ["0.4.0", "0.5.0", "0.6.0"] {
         let lines = shown(&replayed_and_recorded(&logs().join(release).join("restored"))[0]);
         for (kind, least) in [("cursor", 4), ("row", 30), ("excursion", 5), ("note", 4), ("audit", 10)] {
             assert!(

@@ -1,4 +1,4 @@
-//! A root's folder of release 0.4.0 or 0.5.0.
+//! A root's folder of release 0.4.0 or later.
 //!
 //! Its commands mean here what they meant there, so all are applied again, hubs' reports too. That keeps what no depot could send
 //! twice, such as a retired depot's last report. The state takes a report only as the next of its generation. Should it not take
@@ -50,7 +50,10 @@ pub(super) fn replay(
 
 fn begin(release: Release, snapshot: Option<&[u8]>) -> Result<State, Error> {
     let mut state = snapshot.map(state_to_replay_on).transpose()?.unwrap_or_default();
-    state.act_as_release_0_5();
+    state.act_as_release_0_6();
+    if release <= Release::V0_5 {
+        state.act_as_release_0_5();
+    }
     if release == Release::V0_4 {
         state.act_as_release_0_4();
     }

@@ -19,6 +19,7 @@ mod restores;
 mod retirements;
 mod since_0_4;
 mod since_0_5;
+mod since_0_6;
 mod traffic;
 
 use std::collections::HashMap;
@@ -57,6 +58,7 @@ pub const ALL: &[(Release, Steps)] = &[
     (Release::V0_5, restores::STEPS),
     (Release::V0_5, since_0_5::STEPS),
     (Release::V0_5, fleet_history::STEPS),
+    (Release::V0_6, since_0_6::STEPS),
 ];
 
 pub fn take(StoredAs { release, name }: StoredAs, value: &mut Value) -> Result<(), Error> {

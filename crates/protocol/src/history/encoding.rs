@@ -6,12 +6,12 @@
 //!
 //! Release 0.5.0 reads the act after such a revocation, and ignores what follows that. So an act that it does not know follows two.
 
-use tiertrack_query::{Time, Version};
+use tiertrack_query::{Edition, Time, Version};
 
 use super::{Act, Entry, Revocations};
 
-/// In the place of an act's kind.
-const RESTS_ON_EDITION: u8 = 127;
+/// In the place of an act's kind, for a change that earlier rules would make otherwise.
+const EDITIONS: [(u8, Edition); 2] = [(127, Edition::Release0_6), (126, Edition::Present)];
 /// Those that release 0.5.0 has end with [`Act::Paged`].
 const KINDS_OF_RELEASE_0_5: u8 = 22;
 
@@ -32,22 +32,29 @@ impl Act {
 impl Entry {
     /// Whether that release cannot decode it.
     pub fn stops_release_0_4(&self) -> bool {
-        self.rests_on_edition || matches!(self.act, Act::Revived { .. }) || self.stops_release_0_5()
+        self.edition > Edition::Release0_4 || matches!(self.act, Act::Revived { .. }) || self.stops_release_0_5()
     }
 
     /// Whether that release cannot decode it, or its depots could not read its mappings.
     pub fn stops_release_0_5(&self) -> bool {
         match &self.act {
+            _ if self.stops_release_0_6() => true,
             Act::Fleet(edit) => edit.mappings.iter().flatten().any(|it| !it.is_read_by_release_0_5()),
             act => act.changes_catalog() && !act.is_known_to_release_0_5(),
         }
     }
 
+    /// Whether that release cannot decode it.
+    pub fn stops_release_0_6(&self) -> bool {
+        self.edition > Edition::Release0_6
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
-        let Entry { version, time, who, branch, act, rests_on_edition } = self;
+        let Entry { version, time, who, branch, act, edition } = self;
+        let marker = EDITIONS.iter().find(|it| it.1 == *edition).map(|it| it.0);
         let nothing = &Act::RevokeAgain(Revocations::default());
         let bytes = match act.is_passed_over_by_release_0_4() {
-            _ if *rests_on_edition => postcard::to_stdvec(&(version, time, who, branch, RESTS_ON_EDITION, act)),
+            _ if let Some(marker) = marker => postcard::to_stdvec(&(version, time, who, branch, marker, act)),
             true if act.is_known_to_release_0_5() => postcard::to_stdvec(&(version, time, who, branch, nothing, act)),
             true => postcard::to_stdvec(&(version, time, who, branch, nothing, nothing, act)),
             false => postcard::to_stdvec(self),
@@ -58,15 +65,8 @@ impl Entry {
     pub fn from_bytes(bytes: &[u8]) -> Option<Entry> {
         let ((version, time, who, branch), rest) =
             postcard::take_from_bytes::<(Version, Time, String, u64)>(bytes).ok()?;
-        if let [RESTS_ON_EDITION, act @ ..] = rest {
-            return Some(Entry {
-                version,
-                time,
-                who,
-                branch,
-                act: postcard::from_bytes(act).ok()?,
-                rests_on_edition: true,
-            });
+        if let Some(&(_, edition)) = EDITIONS.iter().find(|it| rest.first() == Some(&it.0)) {
+            return Some(Entry { version, time, who, branch, act: postcard::from_bytes(&rest[1..]).ok()?, edition });
         }
         let (mut entry, mut rest) = postcard::take_from_bytes::<Entry>(bytes).ok()?;
         while matches!(entry.act, Act::RevokeAgain(_)) && !rest.is_empty() {
@@ -83,7 +83,7 @@ mod tests {
 
     fn entry_of(token: &Token) -> Entry {
         let act = Act::create_token("ann".into(), token.clone());
-        Entry { version: 1, time: 2, who: "admin".into(), branch: 3, act, rests_on_edition: false }
+        Entry { version: 1, time: 2, who: "admin".into(), branch: 3, act, edition: Edition::Release0_4 }
     }
 
     #[test]

@@ -23,9 +23,13 @@ pub struct Entry {
     /// The restore id of the roots that made it.
     pub branch: u64,
     pub act: Act,
-    /// Release 0.4.0 would have made something else of it. Every other entry is made by that release's rules. [`Entry::to_bytes`] stores this.
-    #[serde(skip)]
-    pub rests_on_edition: bool,
+    /// Whose rules it is made by: the earliest that give what the roots made of it. [`Entry::to_bytes`] stores this.
+    #[serde(skip, default = "unmarked")]
+    pub edition: Edition,
+}
+
+fn unmarked() -> Edition {
+    Edition::Release0_4
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -246,8 +250,13 @@ impl Act {
         )
     }
 
-    /// Whether release 0.4.0 might make something else of it, if it were made now.
-    pub fn rests_on_edition(&self, catalog: &Catalog) -> bool {
+    /// The earliest rules that are sure to make the same of it as this release's, if it were made now.
+    pub fn edition(&self, catalog: &Catalog) -> Edition {
+        if self.rests_on_edition(catalog) { Edition::Release0_6 } else { Edition::Release0_4 }
+    }
+
+    /// Whether release 0.4.0 might make something else of it.
+    fn rests_on_edition(&self, catalog: &Catalog) -> bool {
         match self {
             Act::Fleet(edit) => edit.rests_on_edition(),
             Act::PutQuery { name, text, .. } => catalog.query_rests_on_edition(name, text),
@@ -272,7 +281,7 @@ impl Act {
 impl Entry {
     /// Makes its change of fleet, query or rule, if it has one. Returns what it did to the fleet.
     pub fn apply_to(&self, catalog: &mut Catalog) -> Result<Option<FleetDiff>, Problems> {
-        let usual = catalog.set_edition(if self.rests_on_edition { Edition::Present } else { Edition::Release0_4 });
+        let usual = catalog.set_edition(self.edition);
         let made = self.make(catalog);
         catalog.set_edition(usual);
         made

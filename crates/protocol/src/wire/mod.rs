@@ -25,7 +25,7 @@ use self::sealed::Format;
 use crate::message::{HubToRoot, Sync};
 
 /// Links agree on it in their TLS handshake, and each direction starts with it. No other is spoken.
-pub const VERSION: u8 = 21;
+pub const VERSION: u8 = 22;
 
 /// A byte that says nothing. It may follow any frame.
 pub const FILLER: u8 = 0;

@@ -31,8 +31,12 @@ impl State {
 
     /// An entry for a change that these roots are making now. Call before a query or a rule is put.
     pub(super) fn entry(&self, who: String, time: Time, act: Act) -> Entry {
-        let rests_on_edition = !self.is_as_release_0_4 && act.rests_on_edition(&self.catalog);
-        Entry { version: self.catalog.version, time, who, branch: self.restore_id, act, rests_on_edition }
+        let edition = match self.edition() {
+            Edition::Release0_4 => Edition::Release0_4,
+            Edition::Release0_5 | Edition::Release0_6 => act.edition(&self.catalog).min(Edition::Release0_6),
+            Edition::Present => act.edition(&self.catalog),
+        };
+        Entry { version: self.catalog.version, time, who, branch: self.restore_id, act, edition }
     }
 
     /// That of the command which is being applied.
@@ -41,6 +45,8 @@ impl State {
             Edition::Release0_4
         } else if self.is_as_release_0_5 {
             Edition::Release0_5
+        } else if self.is_as_release_0_6 {
+            Edition::Release0_6
         } else {
             Edition::Present
         }

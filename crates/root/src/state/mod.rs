@@ -130,7 +130,7 @@ use self::vault::{VaultRecord, VaultStep};
 use super::{Applied, Command, LeaderClock, Outcome, RootId};
 
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-pub(crate) const SNAPSHOT_VERSION: u8 = 16;
+pub(crate) const SNAPSHOT_VERSION: u8 = 17;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -149,6 +149,8 @@ pub struct State {
     is_as_release_0_4: bool,
     #[serde(skip)]
     is_as_release_0_5: bool,
+    #[serde(skip)]
+    is_as_release_0_6: bool,
     pub(super) founded_at: Option<Time>,
     /// The leader's time at the last tick.
     ticked_at: Option<Time>,

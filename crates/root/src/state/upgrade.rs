@@ -21,6 +21,7 @@ const TIME_TO_TELL_OF_LEAD: Millis = 86_400_000;
 pub enum WayBack {
     To0_4,
     To0_5,
+    To0_6,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,6 +43,7 @@ impl State {
         self.upgrade.way_back.filter(|_| !self.is_as_release_0_5).is_some_and(|way_back| match way_back {
             WayBack::To0_4 => entry.stops_release_0_4(),
             WayBack::To0_5 => entry.stops_release_0_5(),
+            WayBack::To0_6 => entry.stops_release_0_6(),
         })
     }
 

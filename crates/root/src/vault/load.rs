@@ -7,7 +7,7 @@ use tiertrack_protocol::{Role, Token, TokenHash};
 use tiertrack_query::Time;
 
 use super::names::Contents;
-use super::object::{Claim, read_log, read_state};
+use super::object::{Claim, Earlier, read_log, read_state};
 use super::shipper::WINDOW;
 use super::{Name, Position, Standing, Unusable, VaultStep};
 use crate::{Command, State};
@@ -16,6 +16,11 @@ use crate::{Command, State};
 pub trait Shelf {
     /// The bytes of each, in order.
     fn read(&mut self, names: &[Name]) -> Result<Vec<Vec<u8>>, String>;
+
+    /// With none, an earlier release's objects are refused.
+    fn earlier(&self) -> Option<&'static dyn Earlier> {
+        None
+    }
 }
 
 /// What matters here of the leader's own state.
@@ -178,7 +183,7 @@ impl Heir {
         let chain = contents.chain(self.position).into_iter();
         let names = Vec::from_iter(chain.take_while(|it| it.end().writer() == self.writer));
         let log = names.iter().zip(shelf.read(&names).map_err(Unusable::Store)?);
-        log.map(|(&name, bytes)| Ok(read_log(name, &bytes)?.1)).collect()
+        log.map(|(&name, bytes)| Ok(read_log(name, &bytes, shelf.earlier())?.commands)).collect()
     }
 
     /// Whether the vault's state is of a founding that should not have been, and an operator has brought the network's own history.
@@ -239,7 +244,8 @@ pub fn replay(names: &[Name], shelf: &mut impl Shelf, file: &History) -> Result<
     let contents = &Contents::new(names);
     let newest_state = contents.states().next().unwrap_or_default();
     let last = contents.log_after(newest_state).next_back();
-    let claim = last.map(|name| read_log(name, &read_one(shelf, name)?).map(|it| it.0)).transpose()?;
+    let claim =
+        last.map(|name| read_log(name, &read_one(shelf, name)?, shelf.earlier()).map(|it| it.claim)).transpose()?;
     // A group that has a whole vault has a state in it. So this one's was another, and this vault was put in its place.
     if let (Some(Claim::WholeTo(_)), Some(stray)) = (claim, last.map(|it| it.end().group))
         && contents.states().next().is_some_and(|it| it.group < stray)
@@ -281,16 +287,19 @@ fn replay_from(
     let (first, log) = (read_one(shelf, Name::State(start))?, shelf.read(&chain).map_err(Unusable::Store)?);
     // Also gives how many objects leave a history that the file begins with.
     let apply = |count: usize| {
-        let mut state = read_state(Name::State(start), &first)?;
+        let mut state = read_state(Name::State(start), &first, shelf.earlier())?;
         let mut fitting = file.has(state.history().head()).then_some(0);
         for (applied, (&name, bytes)) in (1..=count).zip(chain.iter().zip(&log)) {
             state.replay_reign(name.end().reign);
-            read_log(name, bytes)?.1.into_iter().for_each(|command| drop(state.apply(command)));
+            let logged = read_log(name, bytes, shelf.earlier())?;
+            state.follow_release(logged.is_earlier);
+            logged.commands.into_iter().for_each(|command| drop(state.apply(command)));
             if state.vault_position() != name.end() {
                 return Err(Unusable::Damaged(name));
             }
             fitting = if file.has(state.history().head()) { Some(applied) } else { fitting };
         }
+        state.follow_release(false);
         Ok((state, fitting))
     };
     match apply(chain.len())? {

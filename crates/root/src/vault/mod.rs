@@ -25,7 +25,7 @@ pub(crate) mod tests;
 
 pub use self::load::{Entries, Heir, Shelf, replay};
 pub use self::names::{FOLDERS, Name, Position};
-pub use self::object::{Object, Unusable};
+pub use self::object::{Earlier, Object, Unusable};
 pub(crate) use self::object::{deflate, inflate};
 pub use self::shipper::{Reply, Request, Shipper, Ticket};
 pub(crate) use crate::state::vault::Title;

@@ -61,20 +61,51 @@ impl Object {
     }
 }
 
-pub(super) fn read_log(name: Name, bytes: &[u8]) -> Result<(Claim, Vec<Command>), Unusable> {
-    postcard::from_bytes(&content(name, bytes)?).map_err(|_| Unusable::Damaged(name))
+/// Reads the contents of objects that an earlier release wrote.
+pub trait Earlier {
+    fn reads(&self, format: u8) -> bool;
+    fn state(&self, snapshot: &[u8]) -> Option<State>;
+    fn commands(&self, list: &[u8]) -> Option<Vec<Command>>;
 }
 
-pub(super) fn read_state(name: Name, bytes: &[u8]) -> Result<State, Unusable> {
-    State::restore(&content(name, bytes)?).map_err(|_| Unusable::Damaged(name))
+/// An object of the log.
+pub(super) struct Logged {
+    pub claim: Claim,
+    pub commands: Vec<Command>,
+    /// Its commands mean what they did to an earlier release.
+    pub is_earlier: bool,
 }
 
-fn content(name: Name, bytes: &[u8]) -> Result<Vec<u8>, Unusable> {
+pub(super) fn read_log(name: Name, bytes: &[u8], earlier: Option<&dyn Earlier>) -> Result<Logged, Unusable> {
+    let (content, earlier) = content(name, bytes, earlier)?;
+    let (claim, list) = postcard::take_from_bytes(&content).map_err(|_| Unusable::Damaged(name))?;
+    let commands = earlier.map_or_else(|| postcard::from_bytes(list).ok(), |earlier| earlier.commands(list));
+    Ok(Logged { claim, commands: commands.ok_or(Unusable::Damaged(name))?, is_earlier: earlier.is_some() })
+}
+
+/// An earlier release's state is ready for that release's commands.
+pub(super) fn read_state(name: Name, bytes: &[u8], earlier: Option<&dyn Earlier>) -> Result<State, Unusable> {
+    let (content, earlier) = content(name, bytes, earlier)?;
+    let state = earlier.map_or_else(|| State::restore(&content).ok(), |earlier| earlier.state(&content));
+    let mut state = state.ok_or(Unusable::Damaged(name))?;
+    state.follow_release(earlier.is_some());
+    Ok(state)
+}
+
+/// With `earlier`, if it is needed.
+fn content<'a>(
+    name: Name,
+    bytes: &[u8],
+    earlier: Option<&'a dyn Earlier>,
+) -> Result<(Vec<u8>, Option<&'a dyn Earlier>), Unusable> {
     match bytes.strip_prefix(HEADING).and_then(<[u8]>::split_first_chunk) {
-        Some((sum, [format, deflated @ ..])) if *sum == checksum(name, *format, deflated) => match *format {
-            SNAPSHOT_VERSION => inflate(deflated).ok_or(Unusable::Damaged(name)),
-            other => Err(Unusable::Release(name, other)),
-        },
+        Some((sum, [format, deflated @ ..])) if *sum == checksum(name, *format, deflated) => {
+            let earlier = earlier.filter(|it| it.reads(*format));
+            if *format != SNAPSHOT_VERSION && earlier.is_none() {
+                return Err(Unusable::Release(name, *format));
+            }
+            Ok((inflate(deflated).ok_or(Unusable::Damaged(name))?, earlier))
+        }
         _ => Err(Unusable::Damaged(name)),
     }
 }

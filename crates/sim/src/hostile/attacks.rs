@@ -293,7 +293,14 @@ fn a_hub_cannot_add_to_the_catalogs_history_nor_hold_up_changes() {
     let forged = world.histories.at_hubs.get_mut(&0).unwrap();
     let (honest, signature) = (forged.head(), forged.blocks()[0].signature.clone());
     let act = Act::create_token("thief".into(), Token::new([6; 32], Role::Admin));
-    forged.append(&Entry { version: 0, time: EPOCH, who: "admin".into(), branch: 0, act, rests_on_edition: false });
+    forged.append(&Entry {
+        version: 0,
+        time: EPOCH,
+        who: "admin".into(),
+        branch: 0,
+        act,
+        edition: tiertrack_query::Edition::Release0_4,
+    });
     let block = Block { signature, ..forged.blocks()[honest.blocks].clone() };
     forged.truncate(honest.blocks);
     assert!(forged.push(block));

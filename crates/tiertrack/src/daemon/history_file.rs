@@ -132,7 +132,7 @@ mod tests {
                 who: "ann".into(),
                 branch: 0,
                 act: Act::RevokeCertificate { serial },
-                rests_on_edition: false,
+                edition: tiertrack_query::Edition::Release0_4,
             });
         }
         for (at, block) in (0..).zip(plain.blocks()) {

@@ -8,10 +8,37 @@ mod gathering;
 pub(super) use self::gathering::Gathering;
 use super::State;
 use super::restore::Origin;
+use super::upgrade::WayBack;
 
 impl State {
+    /// Call before commands of release 0.6.0 are replayed, and before those of any earlier one too.
+    pub fn act_as_release_0_6(&mut self) {
+        self.is_as_release_0_6 = true;
+    }
+
+    /// Whether the command being applied is of release 0.6.0 or an earlier one.
+    pub fn is_as_release_0_6(&self) -> bool {
+        self.is_as_release_0_6
+    }
+
+    /// Call once for a state of any earlier release, from a backup, a folder or the vault, when all else has been done to it.
+    pub fn end_release_0_6(&mut self) {
+        self.is_as_release_0_6 = false;
+    }
+
+    /// Call before each object of the vault, whose log goes on across an upgrade, and after the last.
+    pub(crate) fn follow_release(&mut self, is_earlier: bool) {
+        if is_earlier {
+            self.act_as_release_0_6();
+        } else if self.is_as_release_0_6 {
+            self.end_release_0_6();
+            self.keep_way_back(WayBack::To0_6);
+        }
+    }
+
     /// Call before commands of release 0.5.0 are replayed, and before those of any earlier one too.
     pub fn act_as_release_0_5(&mut self) {
+        self.act_as_release_0_6();
         self.is_as_release_0_5 = true;
     }
 
@@ -43,7 +70,7 @@ impl State {
         self.restore.gathering = Gathering::default();
     }
 
-    /// Call once for a state of any earlier release, from a backup or a folder, when all else has been done to it.
+    /// Call once for a state of release 0.5.0 or an earlier one, just before [`State::end_release_0_6`].
     pub fn end_release_0_5(&mut self) {
         self.is_as_release_0_5 = false;
         self.end_earlier_restore();

@@ -13,7 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tiertrack_archive::{Error, Location, WriteOnce};
 use tiertrack_group::Witness;
-use tiertrack_root::vault::{FOLDERS, Name, Object, Reply, Request, Shelf};
+use tiertrack_root::vault::{Earlier, FOLDERS, Name, Object, Reply, Request, Shelf};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
@@ -141,6 +141,10 @@ impl Shelf for Vault {
             within(patience, self.store.get(&name.to_string())).await.map(Vec::from)
         };
         self.runtime.block_on(stream::iter(names).map(read).buffered(READS_AT_ONCE).try_collect())
+    }
+
+    fn earlier(&self) -> Option<&'static dyn Earlier> {
+        Some(&tiertrack_migrate::root::EarlierVault)
     }
 }
 
