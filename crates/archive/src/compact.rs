@@ -53,7 +53,7 @@ impl Compactor {
     /// Merges this hub's incoming objects, and any that are abandoned. Returns how many damaged ones it had to leave alone
     /// or set aside.
     pub async fn run(&mut self, now: SystemTime) -> Result<usize> {
-        self.archive.check_folder()?;
+        self.archive.check_folder().await?;
         // The archive may have been lost and begun again.
         if let Some(marker) = self.marked.iter().next()
             && !self.archive.has(marker).await?
@@ -146,7 +146,7 @@ impl Compactor {
                 aside.insert(path);
             }
             for (path, bytes) in writes {
-                self.archive.check_folder()?;
+                self.archive.check_folder().await?;
                 self.archive.put(&path, bytes).await?;
             }
         }

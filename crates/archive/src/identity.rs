@@ -16,7 +16,7 @@ fn object(id: u64) -> Path {
 impl Archive {
     /// Fails unless this is the archive with that id.
     pub async fn check_id(&self, id: u64) -> Result<()> {
-        self.check_folder()?;
+        self.check_folder().await?;
         let object = object(id);
         if self.has(&object).await? { Ok(()) } else { Err(Error::Other(object.to_string())) }
     }
@@ -24,7 +24,7 @@ impl Archive {
     /// An id to offer to roots that have none. An archive that lacks one is given `new`, unless it is empty although
     /// readings have been archived: then they are somewhere else.
     pub async fn id_to_offer(&self, new: u64, has_archived: bool) -> Result<u64> {
-        self.check_folder()?;
+        self.check_folder().await?;
         let parse = |path: &Path| u64::from_str_radix(path.filename()?, 16).ok().filter(|&id| object(id) == *path);
         if let Some(id) = self.list(IDS).await?.iter().find_map(|meta| parse(&meta.location)) {
             return Ok(id);

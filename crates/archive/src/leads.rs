@@ -73,7 +73,7 @@ fn dates_around(pieces: &BTreeSet<(Time, Time)>, (after, to): (Time, Time)) -> (
 impl Archive {
     /// Call before those pieces are stored, so that no reader finds one without its date.
     pub async fn store_dates(&self, dates: &[Dated]) -> Result<()> {
-        self.check_folder()?;
+        self.check_folder().await?;
         let path = |it: &Dated| folder(AHEAD, &it.depot).join(format!("{:013}_{:013}", it.log_time, it.date));
         let paths = Vec::from_iter(dates.iter().map(path));
         stream::iter(&paths).map(|path| self.put(path, Bytes::new())).buffer_unordered(REQUESTS / 4).try_collect().await

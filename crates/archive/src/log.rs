@@ -45,7 +45,7 @@ impl Run {
 impl Archive {
     /// What is damaged is lacking.
     pub async fn fetch(&self, depot: &str, ask: Ask) -> Result<Answer> {
-        self.check_folder()?;
+        self.check_folder().await?;
         match ask {
             Ask::Records { end, filter } => self.trace_back(depot, end, filter).await,
             Ask::NewestTotals { by } => self.find_totals(depot, |it| it.time <= by).await,

@@ -84,7 +84,7 @@ impl Archive {
         period: Range<i64>,
         homes: BTreeMap<String, String>,
     ) -> Result<Selection> {
-        self.check_folder()?;
+        self.check_folder().await?;
         let (depots, arrivals, sources, own_times, coverage, reached, later, later_coverage) = Default::default();
         let archive = self.clone();
         let mut selection = Selection {

@@ -115,8 +115,10 @@ impl Archive {
         self.store.get_or_try_init(connect).await
     }
 
-    pub(crate) fn check_folder(&self) -> Result<()> {
-        self.folder.as_deref().map_or(Ok(()), folder::check)
+    /// A share may never answer, so even this look is kept off the thread that would time it out.
+    pub(crate) async fn check_folder(&self) -> Result<()> {
+        let Some(root) = self.folder.clone() else { return Ok(()) };
+        compute(move || folder::check(&root)).await
     }
 
     /// Durable when it returns. Whatever answers for a store that is down may say yes, so the object is then asked for.

@@ -58,7 +58,7 @@ pub enum Problem {
 impl Archive {
     /// `expected` is how far each depot is said to be archived. It must have been learned before this is called.
     pub async fn verify(&self, expected: &BTreeMap<String, i64>) -> Result<InquiryResult> {
-        self.check_folder()?;
+        self.check_folder().await?;
         let (mut findings, mut needed) = (InquiryResult::default(), BTreeSet::new());
         // A marker that is written from now on may be of a depot whose folders come too late to be read.
         let marked = self.list(SENSORS).await?;

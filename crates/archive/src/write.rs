@@ -36,7 +36,7 @@ impl Archive {
     /// Durable when it returns. Repeating it does no harm.
     pub async fn store(&self, hub: &str, uploads: impl Into<Arc<[Upload]>>) -> Result<Stored> {
         // A folder that is not there must not be made: it may only be unmounted.
-        self.check_folder()?;
+        self.check_folder().await?;
         let uploads = uploads.into();
         let (folder, count) = (folder(INCOMING, hub), uploads.len());
         let ((path, bytes), refused, releases) = compute(move || {
@@ -59,7 +59,7 @@ impl Archive {
 
     /// Likewise. Returns whether it had any moves before.
     pub async fn store_moves(&self, Moves { arrivals, homes, departures, retirements, start }: &Moves) -> Result<bool> {
-        self.check_folder()?;
+        self.check_folder().await?;
         let listed =
             self.list(MOVES).await?.into_iter().chain(self.list(LEAVING).await?).chain(self.list(RETIRED).await?);
         let stored = BTreeSet::from_iter(listed.map(|meta| meta.location));

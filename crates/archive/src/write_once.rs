@@ -84,7 +84,7 @@ impl WriteOnce {
 
     /// `None` if there is such an object already.
     async fn put(&self, path: &Path, bytes: Bytes) -> Result<Option<PutResult>> {
-        self.store.check_folder()?;
+        self.store.check_folder().await?;
         match self.store.client().await?.put_opts(path, bytes.into(), PutMode::Create.into()).await {
             Err(object_store::Error::AlreadyExists { .. }) => Ok(None),
             outcome => Ok(Some(outcome?)),

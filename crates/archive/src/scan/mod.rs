@@ -75,7 +75,7 @@ pub struct Findings {
 
 impl Archive {
     pub async fn scanner(&self) -> Result<Scanner> {
-        self.check_folder()?;
+        self.check_folder().await?;
         let versions = self.stored_versions().await?;
         let lives = self.fleet_history(|_| true).await?.into_iter().map(|(name, life)| (name, life.into())).collect();
         let (arrivals, ends) =

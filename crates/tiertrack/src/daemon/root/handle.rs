@@ -296,7 +296,12 @@ fn unavailable(why: Unavailable) -> ApiError {
 
 /// Runs `work` off the async threads. A panic in it carries on in the caller.
 pub(super) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+    joined(tokio::task::spawn_blocking(work).await).await
+}
+
+/// What a task has returned. A panic in it carries on in the caller.
+pub(super) async fn joined<T>(outcome: Result<T, tokio::task::JoinError>) -> T {
+    match outcome.map_err(tokio::task::JoinError::try_into_panic) {
         Ok(done) => done,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // Cancelled, because the process is stopping.

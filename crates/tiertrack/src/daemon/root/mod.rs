@@ -7,7 +7,8 @@
 //!
 //! The three kinds of work cannot starve one another. Consensus has a runtime of its own, so a flood
 //! of requests causes no election; the hubs' links are driven from the main thread; and operators'
-//! requests share another runtime, with their heavy work on its blocking threads.
+//! requests share another runtime, with their heavy work on its blocking threads. The vault
+//! may hang, and so has a runtime that nothing else needs.
 
 mod acknowledging;
 mod alarms;
@@ -135,9 +136,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let consensus = runtime("consensus", 2)?;
     let general = runtime("api", std::thread::available_parallelism()?.get().min(MOST_API_THREADS))?;
     let data = args.node.data.clone();
-    let outcome = general.block_on(serve(args, &consensus));
-    general.shutdown_background();
-    consensus.shutdown_background();
+    let for_vault = Builder::new_multi_thread().thread_name("vault").worker_threads(2).enable_all().build()?;
+    let outcome = general.block_on(serve(args, &consensus, &for_vault));
+    [general, consensus, for_vault].into_iter().for_each(Runtime::shutdown_background);
     match outcome {
         Err(error) if matches!(error.downcast_ref(), Some(tiertrack_group::Error::Restart(_))) => {
             tracing::error!("{error}");
@@ -180,7 +181,7 @@ fn rollback_marker(tls: &Path) -> PathBuf {
     tls.join("witness")
 }
 
-async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
+async fn serve(args: Args, consensus: &Runtime, for_vault: &Runtime) -> anyhow::Result<()> {
     let stop = node::stop_signal()?;
     let mut tuning = Tuning::default();
     args.tune.iter().try_for_each(|setting| tuning.set(setting))?;
@@ -194,7 +195,8 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
 
     vault::keep_apart(args.vault.as_ref(), args.archive.as_ref())?;
     let dialer = args.node.dialer(Role::Root)?;
-    let vault = OptionFuture::from(args.vault.clone().map(Vault::open)).await.transpose()?;
+    let vault = args.vault.clone().map(|location| Vault::open(location, for_vault.handle().clone()));
+    let vault = OptionFuture::from(vault).await.transpose()?;
     let (desk, visits) = Desk::new();
     let identity = dialer.identity.clone();
     let listen = |address, role| {

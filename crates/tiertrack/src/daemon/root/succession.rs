@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::Root;
 use super::handle::blocking;
 use super::leader::{COMMIT_PATIENCE, SharedStatus};
-use super::vault::{BRIEFLY, Vault, make_folder};
+use super::vault::{BRIEFLY, Vault};
 use crate::http::hash_token;
 
 const SHORTEST_TOKEN: usize = 16;
@@ -80,7 +80,7 @@ impl Succession {
         let is_unproven = is_first && !root.group.had_proven_disk();
         if let Some(vault) = &self.vault {
             if standing == Standing::None && is_founded {
-                make_folder(&vault.location);
+                vault.make_folder().await;
             }
             if is_first && self.trusts_disk && root.glance(State::doubts_its_disk).await {
                 propose(root, leader, [vec![Command::Vault(VaultStep::EndOfDoubt)]]).await;

@@ -1,4 +1,7 @@
 //! Carries out what [`tiertrack_root::vault`] asks of the store.
+//!
+//! A request to a share that hangs keeps its thread, whatever the timeout. So every request goes through [`Vault::ask`], to threads
+//! that do nothing else.
 
 use std::fs::DirBuilder;
 use std::io;
@@ -15,10 +18,12 @@ use tiertrack_archive::{Error, Location, WriteOnce};
 use tiertrack_group::Witness;
 use tiertrack_root::vault::{Earlier, FOLDERS, Name, Object, Reply, Request, Shelf};
 use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Root;
-use super::handle::blocking;
+use super::handle::{blocking, joined};
 
 /// A write of the log that has not been answered is sent again after this long, since a store's slowest replies are
 /// unrelated to one another. All its tries fit in the two seconds that commands may wait.
@@ -35,6 +40,8 @@ const AT_A_STOP: Duration = Duration::from_secs(5);
 const READS_AT_ONCE: usize = 64;
 /// Few enough to leave the store to the log's writes.
 const DELETES_AT_ONCE: usize = 8;
+/// The write of a state keeps its bytes for as long as a folder hangs. One that never ends leaves room for the next.
+const STATES_AT_ONCE: usize = 2;
 /// The folder of the notes that it keeps as a [`Witness`].
 const PLEDGES: &str = "pledges";
 
@@ -44,6 +51,20 @@ pub(super) struct Vault {
     store: Arc<WriteOnce>,
     /// Not that of consensus, which TLS and checksums for a large state would hold up.
     runtime: Handle,
+    /// The only one that touches the store.
+    apart: Handle,
+    room_for_states: Arc<Semaphore>,
+}
+
+struct StateBytes {
+    bytes: Vec<u8>,
+    _room: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for StateBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 /// Fails if whoever can write the archive could write the vault, or the other way round.
@@ -65,14 +86,42 @@ pub fn make_folder(vault: &Location) {
 
 impl Vault {
     /// Refuses a store that overwrites. One that is away is checked before its first write.
-    pub async fn open(location: Location) -> anyhow::Result<Vault> {
+    pub async fn open(location: Location, apart: Handle) -> anyhow::Result<Vault> {
         let unusable = || format!("cannot use the vault at {location}");
         let store = Arc::new(WriteOnce::open(&location).with_context(unusable)?);
-        let vault = Vault { location: location.clone(), store, runtime: Handle::current() };
-        if let Ok(Err(error @ Error::Overwrites)) = timeout(2 * BRIEFLY, vault.store.check()).await {
+        let room_for_states = Arc::new(Semaphore::new(STATES_AT_ONCE));
+        let vault = Vault { location: location.clone(), store, runtime: Handle::current(), apart, room_for_states };
+        let check = vault.ask(async |store| store.check().await);
+        if let Ok(Err(error @ Error::Overwrites)) = timeout(2 * BRIEFLY, check).await {
             bail!(anyhow::Error::from(error).context(unusable()));
         }
         Ok(vault)
+    }
+
+    /// Whoever gives up on the request drops it, unless it is in a call to a folder by then.
+    async fn ask<F>(&self, request: impl FnOnce(Arc<WriteOnce>) -> F) -> F::Output
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        joined(AbortOnDropHandle::new(self.apart.spawn(request(self.store.clone()))).await).await
+    }
+
+    /// As [`make_folder`]. It goes on without waiting for a share that is slow.
+    pub async fn make_folder(&self) {
+        let location = self.location.clone();
+        timeout(BRIEFLY, self.ask(|_| blocking(move || make_folder(&location)))).await.ok();
+    }
+
+    async fn create(&self, name: String, bytes: Bytes) -> Result<(), Error> {
+        self.ask(async move |store| store.create(&name, bytes).await).await
+    }
+
+    async fn remove(&self, name: String) -> Result<(), Error> {
+        self.ask(async move |store| store.delete(&name).await).await
+    }
+
+    async fn names_in(&self, folder: &'static str) -> Result<Vec<String>, Error> {
+        self.ask(async move |store| store.list(folder).await).await
     }
 
     pub fn serve(&self, root: &Root, request: Request) -> impl Future<Output = Reply> + use<> {
@@ -91,7 +140,7 @@ impl Vault {
     pub async fn list(&self) -> Result<Vec<Name>, String> {
         let mut names = Vec::new();
         for folder in FOLDERS {
-            names.extend(within(PATIENCE, self.store.list(folder)).await?.iter().filter_map(|name| Name::parse(name)));
+            names.extend(within(PATIENCE, self.names_in(folder)).await?.iter().filter_map(|name| Name::parse(name)));
         }
         Ok(names)
     }
@@ -105,11 +154,12 @@ impl Vault {
 
     async fn write_promptly(&self, object: Object) -> Result<(), String> {
         let (name, bytes) = encode(object).await;
+        let bytes = Bytes::from(bytes);
         let one_try = async |number: u32| {
             if number > 0 {
                 sleep(number * TRY_AGAIN).await;
             }
-            within(PATIENCE, self.store.create(&name, bytes.clone())).await
+            within(PATIENCE, self.create(name.clone(), bytes.clone())).await
         };
         let (mut tries, mut outcome) = (FuturesUnordered::from_iter((0..TRIES).map(one_try)), Err(String::new()));
         while outcome.is_err()
@@ -121,14 +171,17 @@ impl Vault {
     }
 
     async fn write_state(&self, object: Object) -> Result<(), String> {
+        let room = self.room_for_states.clone().try_acquire_owned();
+        let room = room.map_err(|_| "it has yet to answer earlier writes of the roots' state")?;
         let (name, bytes) = encode(object).await;
         // A store that has hung is given up on sooner, if the state is small. This allows for a megabyte a second.
         let patience = PATIENCE + Duration::from_micros(bytes.len() as u64);
-        within(patience.min(PATIENCE_WITH_A_STATE), self.store.create(&name, bytes)).await
+        let bytes = Bytes::from_owner(StateBytes { bytes, _room: room });
+        within(patience.min(PATIENCE_WITH_A_STATE), self.create(name, bytes)).await
     }
 
     async fn delete(&self, names: Vec<Name>) -> Result<(), String> {
-        let delete = |name: Name| async move { within(PATIENCE, self.store.delete(&name.to_string())).await };
+        let delete = |name: Name| async move { within(PATIENCE, self.remove(name.to_string())).await };
         stream::iter(names).map(delete).buffer_unordered(DELETES_AT_ONCE).try_collect().await
     }
 }
@@ -138,7 +191,8 @@ impl Shelf for Vault {
     fn read(&mut self, names: &[Name]) -> Result<Vec<Vec<u8>>, String> {
         let read = async |name: &Name| {
             let patience = if matches!(name, Name::State(_)) { PATIENCE_WITH_A_STATE } else { PATIENCE };
-            within(patience, self.store.get(&name.to_string())).await.map(Vec::from)
+            let name = name.to_string();
+            within(patience, self.ask(async move |store| store.get(&name).await)).await.map(Vec::from)
         };
         self.runtime.block_on(stream::iter(names).map(read).buffered(READS_AT_ONCE).try_collect())
     }
@@ -150,18 +204,16 @@ impl Shelf for Vault {
 
 impl Witness for Vault {
     fn add(&self, note: String) -> BoxFuture<'_, io::Result<()>> {
-        Box::pin(
-            async move { self.store.create(&format!("{PLEDGES}/{note}"), note.into()).await.map_err(io::Error::other) },
-        )
+        Box::pin(async move { self.create(format!("{PLEDGES}/{note}"), note.into()).await.map_err(io::Error::other) })
     }
 
     fn remove(&self, note: String) -> BoxFuture<'_, io::Result<()>> {
-        Box::pin(async move { self.store.delete(&format!("{PLEDGES}/{note}")).await.map_err(io::Error::other) })
+        Box::pin(async move { self.remove(format!("{PLEDGES}/{note}")).await.map_err(io::Error::other) })
     }
 
     fn list(&self) -> BoxFuture<'_, io::Result<Vec<String>>> {
         Box::pin(async {
-            let names = self.store.list(PLEDGES).await.map_err(io::Error::other)?;
+            let names = self.names_in(PLEDGES).await.map_err(io::Error::other)?;
             Ok(names.iter().filter_map(|name| Some(name.split_once('/')?.1.to_owned())).collect())
         })
     }
@@ -173,11 +225,39 @@ async fn confirmed_state(root: &Root) -> Result<Object, String> {
     root.group.confirmed().await.map(|()| state).map_err(|why| why.to_string())
 }
 
-async fn encode(object: Object) -> (String, Bytes) {
-    (object.name.to_string(), blocking(|| object.to_bytes()).await.into())
+async fn encode(object: Object) -> (String, Vec<u8>) {
+    (object.name.to_string(), blocking(|| object.to_bytes()).await)
 }
 
 async fn within<T>(patience: Duration, request: impl Future<Output = Result<T, Error>>) -> Result<T, String> {
     let outcome = timeout(patience, request).await.map_err(|_| format!("it has not answered in {patience:.0?}"))?;
     outcome.map_err(|error| if let Error::Store(error) = error { error.to_string() } else { error.to_string() })
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{CWD, Mode, mkfifoat};
+    use tokio::runtime::{Builder, Runtime};
+
+    use super::*;
+
+    /// Opening a pipe that nobody writes to waits as a share does.
+    fn hang(path: &std::path::Path) {
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        mkfifoat(CWD, path, Mode::RWXU).unwrap();
+    }
+
+    #[test]
+    fn a_folder_that_hangs_takes_no_thread_from_its_callers() {
+        let (folder, apart) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+        hang(&folder.path().join("probe"));
+        let callers = Builder::new_current_thread().max_blocking_threads(1).enable_all().build().unwrap();
+        let is_free = callers.block_on(async {
+            let vault = Vault::open(Location::of_folder(folder.path()).unwrap(), apart.handle().clone()).await.unwrap();
+            assert!(timeout(BRIEFLY, vault.add("note".into())).await.is_err());
+            timeout(PATIENCE, blocking(|| ())).await.is_ok()
+        });
+        [callers, apart].into_iter().for_each(Runtime::shutdown_background);
+        assert!(is_free);
+    }
 }
