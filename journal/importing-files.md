@@ -1,6 +1,6 @@
 # Importing loggers' files
 
-**Status.** It stands.
+**Status.** It stands. How it treats columns that it does not know is now in [Import obeys or refuses](import-obeys-or-refuses.md).
 
 An outside test as a new user had all 21 layouts of loggers' files refused, and its own script then raised 63 alerts and claimed a sensor's series.
 We chose one reader that knows no vendor, refuses what it would have to guess, and checks the whole file before it hands out a reading.

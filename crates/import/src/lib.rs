@@ -2,30 +2,41 @@
 //!
 //! It knows no vendor. The table is where the most lines have a time and a number, and the lines above it are its headings
 //! and its preamble. A zone, a unit or an order of dates comes from the file or from the [`Options`], and is never guessed.
+//! An option is obeyed in every row, or the file is refused. So is one that may hide a second series, or whose form changes.
 //!
 //! An import cannot be taken back, so the whole file is read and checked before any reading is handed out. Memory stays
 //! bounded, since readings are sorted in a temporary file.
 
 mod columns;
+mod dates;
+mod doubts;
+mod filter;
+mod likeness;
 mod lines;
 mod local;
 mod number;
 mod options;
+mod roles;
 mod rows;
 mod sorting;
 mod table;
+mod values;
 mod words;
 mod written;
+mod zones;
 
 use std::io::{self, Read, Seek};
 
 use columns::Columns;
+use doubts::Doubts;
+use likeness::Context;
 use local::Localizer;
 pub use options::{Choice, DateOrder, Named, Options, Turn, Unit, Zone};
 use rows::Rows;
 pub use sorting::{Order, Reading};
 use sorting::{Sorted, Sorter};
 use table::Table;
+use values::Values;
 
 /// Why a file was not read.
 #[derive(Debug, thiserror::Error)]
@@ -56,7 +67,7 @@ pub struct Summary {
 pub struct Import {
     /// In the order in which they first have a value. A [`Reading`] has its sensor's place in this.
     pub sensors: Vec<Summary>,
-    /// What was passed over, as sentences for whoever confirms the import.
+    /// What was passed over or overruled, and then each choice, as sentences for whoever confirms the import.
     pub notes: Vec<String>,
     sorted: Sorted,
 }
@@ -65,14 +76,17 @@ impl Import {
     /// Reads a file of up to `most` readings, and puts them in `order`.
     pub fn read(mut file: impl Read + Seek, options: &Options, order: Order, most: u64) -> Result<Import, Error> {
         let table = Table::find(&mut file, options)?;
-        let columns = Columns::choose(&table, options)?;
-        let dates = local::date_order(&table, options, Rows::new(&mut file, &table, &columns)?)?;
-        let (mut rows, mut values) = (Rows::new(&mut file, &table, &columns)?, columns.values(options));
-        let (mut localizer, mut sorter) = (Localizer::new(&table, options, dates), Sorter::new(order, most));
+        let doubts = Doubts::new(options.overrule);
+        let columns = Columns::choose(&table, options, &doubts)?;
+        let context = Context { table: &table, columns: &columns, doubts: &doubts };
+        let dates = dates::order(context, options.dates, Rows::new(&mut file, context)?)?;
+        let (mut rows, mut values) = (Rows::new(&mut file, context)?, Values::new(context, options.unit));
+        let (mut localizer, mut sorter) = (Localizer::new(context, options, dates), Sorter::new(order, most));
         rows.for_each(|row| values.of(row, |entry| localizer.place(row, entry, &mut sorter)).map(|()| true))?;
+        let names = values.finish()?;
         localizer.finish(&mut sorter)?;
-        let (names, mut notes) = values.finish()?;
-        notes.extend(rows.passed_over());
+        let mut notes = Vec::from_iter(values.passed_over().chain(rows.notes()).chain(doubts.notes()));
+        notes.extend(values.choices().chain(columns.left_out(&table)).chain([localizer.choices()]));
         let sorted = sorter.finish(names);
         Ok(Import { sensors: sorted.summarize()?, notes, sorted })
     }
@@ -84,6 +98,20 @@ impl Import {
 
     pub fn count(&self) -> u64 {
         self.sensors.iter().map(|it| it.count).sum()
+    }
+}
+
+/// How often something was passed over, and the first line on which it was.
+#[derive(Default)]
+struct Tally(Option<(u64, u64)>);
+
+impl Tally {
+    fn add(&mut self, line: u64) {
+        self.0.get_or_insert((0, line)).0 += 1;
+    }
+
+    fn note(&self, what: &str) -> Option<String> {
+        self.0.map(|(count, first)| format!("{what} were passed over: {count}, from line {first}."))
     }
 }
 

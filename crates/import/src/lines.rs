@@ -21,6 +21,8 @@ pub struct Lines<R> {
     is_after_return: bool,
     ahead: VecDeque<String>,
     given: u64,
+    /// Whether the last line that was read ends with the file, and not with a line break.
+    is_cut: bool,
 }
 
 impl<R: Read + Seek> Lines<R> {
@@ -28,7 +30,7 @@ impl<R: Read + Seek> Lines<R> {
         file.rewind()?;
         let text = DecodeReaderBytesBuilder::new().encoding(Some(encoding_rs::UTF_8)).bom_override(true).build(file);
         let text = BufReader::with_capacity(64 << 10, text);
-        Ok(Lines { text, bytes: Vec::new(), is_after_return: false, ahead: VecDeque::new(), given: 0 })
+        Ok(Lines { text, bytes: Vec::new(), is_after_return: false, ahead: VecDeque::new(), given: 0, is_cut: false })
     }
 
     /// Puts the next line in `line`, with any that a quoted cell runs on to, and gives its number.
@@ -42,6 +44,11 @@ impl<R: Read + Seek> Lines<R> {
         self.ahead.drain(..breaks).for_each(|rest| line.extend([" ", &rest]));
         self.given = number + breaks as u64;
         Ok(Some(number))
+    }
+
+    /// Whether the line that was given last has a line break.
+    pub fn has_end(&self) -> bool {
+        !self.is_cut || !self.ahead.is_empty()
     }
 
     /// How many lines on the open quote closes, at the end of a cell. It is 0 if it does not.
@@ -74,6 +81,7 @@ impl<R: Read + Seek> Lines<R> {
             if end.is_some() || length == 0 {
                 line.clear();
                 line.push_str(str::from_utf8(&self.bytes).expect("it has been decoded"));
+                self.is_cut |= end.is_none() && !line.is_empty();
                 return Ok(end.is_some() || !line.is_empty());
             }
         }

@@ -1,73 +1,23 @@
-//! From times as they are written to UTC: the order of dates, the zone, and the hour that comes twice.
-
-use std::io::{Read, Seek};
+//! From times as they are written to UTC: the zone, and the hour that comes twice.
 
 use jiff::civil::{DateTime, Time};
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use jiff::{SignedDuration, Timestamp};
 
-use crate::columns::Entry;
-use crate::rows::{Row, Rows};
+use crate::doubts::Doubt;
+use crate::likeness::Context;
+use crate::rows::Row;
 use crate::sorting::Sorter;
-use crate::table::Table;
-use crate::written::{Day, Suffix, Written};
-use crate::{DateOrder, Error, Options, Reading, Turn, quoted, words};
+use crate::values::Entry;
+use crate::words;
+use crate::written::{Day, Form, Suffix, Written};
+use crate::zones::{self, Stated};
+use crate::{DateOrder, Error, Options, Reading, Turn, quoted};
 
 /// Rows of a repeated hour wait in memory, at 56 bytes each, until it has ended.
 const MOST_WAITING: usize = 1_000_000;
 /// No depot takes a reading from before this. A logger whose clock was never set writes them.
 const YEAR_2000: i64 = 946_684_800_000;
-
-/// The order that is given or stated, or else the only one in which all of the dates exist.
-/// It is none if the first row needs no order, which spares most files a second reading.
-pub fn date_order(
-    table: &Table,
-    options: &Options,
-    mut rows: Rows<impl Read + Seek>,
-) -> Result<Option<DateOrder>, Error> {
-    let formats = table.preamble.iter().map(String::as_str).filter(|line| line.to_lowercase().contains("format"));
-    let stated = words::only(table.heading_parts(table.time[0]).chain(formats).filter_map(words::date_order_in));
-    if let Some(order) = options.dates {
-        return match stated.filter(|&it| it != order && !options.overrule) {
-            Some(it) => Err(table.refusal(format!(
-                "the file says that its dates are {}; leave out --dates, or add --overrule",
-                it.word()
-            ))),
-            None => Ok(Some(order)),
-        };
-    }
-    let mut orders = stated.map_or(vec![DateOrder::Dmy, DateOrder::Mdy, DateOrder::Ymd], |it| vec![it]);
-    // The first row that each pair of orders reads differently.
-    let mut doubts: Vec<([DateOrder; 2], u64, String)> = Vec::new();
-    let mut is_needed = false;
-    rows.for_each(|row| {
-        if let Written::Civil(day @ Day::Unordered(_), ..) = row.time {
-            is_needed = true;
-            orders.retain(|&it| day.date(it).is_some());
-            for pair in
-                orders.iter().enumerate().flat_map(|(at, &one)| orders[..at].iter().map(move |&other| [other, one]))
-            {
-                if day.date(pair[0]) != day.date(pair[1]) && doubts.iter().all(|it| it.0 != pair) {
-                    doubts.push((pair, row.line, quoted(row.time_text)));
-                }
-            }
-            if orders.is_empty() {
-                return Err(row.refusal(format!(
-                    "{} is no date in an order that fits the rows above; see --dates",
-                    quoted(row.time_text)
-                )));
-            }
-        }
-        Ok(is_needed && orders.len() > 1)
-    })?;
-    match doubts.into_iter().find(|(pair, ..)| pair.iter().all(|it| orders.contains(it))) {
-        None => Ok(is_needed.then_some(orders[0]).or(stated)),
-        Some((_, line, text)) => {
-            let options = Vec::from_iter(orders.iter().map(|it| format!("--dates {}", it.word()))).join(" or ");
-            Err(Error::Line(line, format!("{text} can be read as more than one date; give {options}")))
-        }
-    }
-}
 
 /// What a time may be, in Unix milliseconds.
 #[derive(Clone, Copy)]
@@ -77,11 +27,14 @@ enum Instant {
 }
 
 pub struct Localizer<'a> {
+    context: Context<'a>,
     options: &'a Options,
     dates: Option<DateOrder>,
-    stated: Option<TimeZone>,
-    /// Whether the zone that is given has been held against the one that is stated.
-    is_compared: bool,
+    stated: Stated,
+    /// That of the first reading's date, and its line. Every other must have the same.
+    form: Option<(Option<Form>, u64)>,
+    /// Whether any time has needed a zone.
+    is_local: bool,
     series: Vec<Repeated>,
     waiting: usize,
 }
@@ -95,19 +48,15 @@ struct Repeated {
 }
 
 impl<'a> Localizer<'a> {
-    pub fn new(table: &Table, options: &'a Options, dates: Option<DateOrder>) -> Self {
-        let in_headings =
-            words::only(table.time.iter().flat_map(|&it| table.heading_parts(it)).filter_map(words::zone_at_end));
-        // Beside a word on summer time, an offset may be only the winter's.
-        let has_summer = table.preamble.iter().any(|line| words::mentions_summer_time(line));
-        let above = words::only(table.preamble.iter().filter_map(|line| words::zone_in_line(line)));
-        let stated =
-            in_headings.or(above.filter(|zone| !has_summer || zone.0.iana_name().is_some_and(|it| it.contains('/'))));
-        let stated = stated.map(|it| it.0).filter(|_| !(options.overrule && options.zone.is_some()));
-        Localizer { options, dates, stated, is_compared: false, series: Vec::new(), waiting: 0 }
+    pub fn new(context: Context<'a>, options: &'a Options, dates: Option<DateOrder>) -> Self {
+        let stated = Stated::in_table(context.table);
+        Localizer { context, options, dates, stated, form: None, is_local: false, series: Vec::new(), waiting: 0 }
     }
 
     pub fn place(&mut self, row: &Row, entry: Entry, sorter: &mut Sorter) -> Result<(), Error> {
+        if entry.value.is_some() {
+            self.check_form(row)?;
+        }
         let instant = match self.instant(row) {
             Err(_) if entry.value.is_none() => return Ok(()),
             instant => instant?,
@@ -131,8 +80,32 @@ impl<'a> Localizer<'a> {
         }
     }
 
-    pub fn finish(mut self, sorter: &mut Sorter) -> Result<(), Error> {
+    pub fn finish(&mut self, sorter: &mut Sorter) -> Result<(), Error> {
         (0..self.series.len()).try_for_each(|series| self.settle(series, None, sorter))
+    }
+
+    /// A note on the column of times, their zone and the order of their dates.
+    pub fn choices(&self) -> String {
+        let table = self.context.table;
+        let zone = self
+            .zone()
+            .filter(|_| self.is_local)
+            .map_or("each with its own offset".into(), |it| format!("in {}", zones::name(it)));
+        let order = self.dates.filter(|_| matches!(self.form, Some((Some(_), _))));
+        let order = order.map_or(String::new(), |it| format!(", with dates as {}", it.word()));
+        format!("Times are from the column {}, {zone}{order}.", table.list(&table.time))
+    }
+
+    fn check_form(&mut self, row: &Row) -> Result<(), Error> {
+        let (form, line) = *self.form.get_or_insert((row.time.form(), row.line));
+        if form == row.time.form() {
+            return Ok(());
+        }
+        Err(row.refusal(format!(
+            "{} is not written as the date on line {line} is, so no --dates fits both; a spreadsheet may have rewritten \
+             some. Import the logger's own file, or give each part a file of its own",
+            quoted(row.time_text)
+        )))
     }
 
     fn instant(&mut self, row: &Row) -> Result<Instant, Error> {
@@ -148,14 +121,18 @@ impl<'a> Localizer<'a> {
             .and_then(|it| it.to_datetime(Time::midnight()).checked_add(SignedDuration::from_millis(clock)).ok());
         let local = local.filter(|it| it.year() < 9999).ok_or_else(|| match day {
             Day::Plain(_) => refusal("is no date"),
-            Day::Unordered(_) => refusal(&format!("is no date in the order {}; see --dates", order.word())),
+            Day::Unordered(..) => refusal(&format!("is no date in the order {}; see --dates", order.word())),
         })?;
         let at = |offset: Offset| offset.to_timestamp(local).expect("the year is in range");
         if let Suffix::Offset(offset) = suffix {
             return Ok(Instant::Once(at(offset).as_millisecond()));
         }
-        let zone = self.zone(local).map_err(refusal)?;
-        let times = match zone.to_ambiguous_timestamp(local).offset() {
+        self.is_local = true;
+        let zone = self.zone().ok_or_else(|| refusal(
+            "has no zone; give --zone a name such as Europe/London, or an offset such as +01:00 if the logger ignores summer time",
+        ))?;
+        self.compare_zones(row, local, zone)?;
+        let mut times = match zone.to_ambiguous_timestamp(local).offset() {
             AmbiguousOffset::Unambiguous { offset } => [at(offset); 2],
             AmbiguousOffset::Fold { before, after } => [at(before), at(after)],
             AmbiguousOffset::Gap { .. } => {
@@ -164,27 +141,43 @@ impl<'a> Localizer<'a> {
                 ));
             }
         };
-        if let Suffix::Abbreviation(name) = suffix {
-            let fitting = times.into_iter().find(|&it| zone.to_offset_info(it).abbreviation() == name);
-            let time =
-                fitting.ok_or_else(|| refusal("is in another zone; give --zone its name, such as America/Chicago"))?;
-            return Ok(Instant::Once(time.as_millisecond()));
+        let names = match suffix {
+            Suffix::Abbreviation(name) => vec![name],
+            _ => self.stated.abbreviations.iter().map(String::as_str).collect(),
+        };
+        match times.map(|time| names.is_empty() || names.iter().any(|name| zones::is_called(zone, time, name))) {
+            [true, true] => {}
+            [true, false] => times[1] = times[0],
+            [false, true] => times[0] = times[1],
+            [false, false] => {
+                let why = || {
+                    format!("{} is in {}, says the file, and --zone is not", quoted(row.time_text), names.join(" or "))
+                };
+                let advice = "give --zone that zone's name or offset, or add --overrule";
+                self.context.doubts.raise(Doubt::Zone, row.line, why, advice)?;
+            }
         }
         let times = times.map(Timestamp::as_millisecond);
         Ok(if times[0] == times[1] { Instant::Once(times[0]) } else { Instant::Twice(times) })
     }
 
-    /// A logger's offset is that of its zone when it was started, so only the first row need agree with a zone that is given.
-    fn zone(&mut self, local: DateTime) -> Result<&TimeZone, &'static str> {
-        let given = self.options.zone.as_ref().map(|it| &it.0);
-        if let (false, Some(given), Some(stated)) = (self.is_compared, given, &self.stated)
-            && given.to_timestamp(local).ok() != stated.to_timestamp(local).ok()
-        {
-            return Err("is in a zone that the file states, and --zone is another; leave that out, or add --overrule");
-        }
-        self.is_compared = true;
-        let zone = self.stated.as_ref().or(given);
-        zone.ok_or("has no zone; give --zone a name such as Europe/London, or an offset such as +01:00 if the logger ignores summer time")
+    fn zone(&self) -> Option<&TimeZone> {
+        self.options.zone.as_ref().map(|it| &it.0).or(self.stated.zone.as_ref())
+    }
+
+    /// One logger keeps the offset that it states, and another follows the clocks, so agreeing at first proves nothing.
+    fn compare_zones(&self, row: &Row, local: DateTime, zone: &TimeZone) -> Result<(), Error> {
+        let offsets = |zone: &TimeZone| zone.to_ambiguous_timestamp(local).offset();
+        let Some(stated) = self.stated.zone.as_ref().filter(|it| offsets(it) != offsets(zone)) else { return Ok(()) };
+        let why = || {
+            format!(
+                "{} is in {}, as the file states, and --zone is then another",
+                quoted(row.time_text),
+                zones::name(stated)
+            )
+        };
+        let advice = "leave out --zone if the logger kept to what it states, or else add --overrule";
+        self.context.doubts.raise(Doubt::Zone, row.line, why, advice)
     }
 
     /// Dates the rows that wait, now that the next time of their series is known.

@@ -45,6 +45,11 @@ impl Number {
         })
     }
 
+    /// Whether its size is over so many thousandths.
+    pub fn is_beyond(&self, thousandths: i64) -> bool {
+        self.thousandths(Unit::Celsius).is_none_or(|it| it.abs() > thousandths)
+    }
+
     /// In thousandths of °C, with ties away from zero, if that is within a depot's range.
     pub fn thousandths(&self, unit: Unit) -> Option<i64> {
         let (zero, times, over) = match unit {
@@ -61,6 +66,16 @@ impl Number {
 
 pub fn is_number(cell: &str) -> bool {
     Number::parse(cell).is_some()
+}
+
+/// Digits alone.
+pub fn is_whole(cell: &str) -> bool {
+    !cell.is_empty() && cell.bytes().all(|it| it.is_ascii_digit())
+}
+
+/// How many digits follow a number's point or comma.
+pub fn decimals(cell: &str) -> usize {
+    cell.split_once(['.', ',']).map_or(0, |(_, rest)| split_digits(rest).0.len())
 }
 
 /// Whether a cell that is no number says that there was no reading, as `--.-`, `unavailable` and `#DIV/0!` do.

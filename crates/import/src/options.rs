@@ -14,7 +14,7 @@ pub struct Options {
     pub unit: Option<Unit>,
     /// For times in the hour that comes twice, where the order of the rows does not settle them.
     pub repeated_hour: Option<Turn>,
-    /// Whether the zone and the unit hold even if the file's headings or preamble state others.
+    /// Whether these hold even if the file states others, and its rows are one series even if they are unlike.
     pub overrule: bool,
 }
 

@@ -6,8 +6,8 @@ use std::io::{Read, Seek};
 
 use crate::lines::{Cells, Lines, SEPARATORS, Splitter};
 use crate::number::is_number;
-use crate::written::{self, Kind, kind};
-use crate::{Error, Options, quoted, words};
+use crate::written::{self, Kind, Suffix, Written, kind};
+use crate::{Error, Options, quoted, words, zones};
 
 /// The table must begin within these. Two months of a vaccine logger's daily summaries take about 1,000 lines.
 const HEAD_LINES: usize = 10_000;
@@ -29,6 +29,8 @@ pub struct Table {
     pub sample: Vec<Cells>,
     /// The columns that together have a row's time.
     pub time: Vec<usize>,
+    /// Whether the second of those has the time of day, so that the first has only the date.
+    has_clock_apart: bool,
 }
 
 impl Table {
@@ -52,6 +54,7 @@ impl Table {
             preamble: Vec::new(),
             sample,
             time: Vec::new(),
+            has_clock_apart: false,
         };
 
         let (names, headings) = headings(&lines[..rows[0]], &table.columns_of(&[found]));
@@ -60,6 +63,8 @@ impl Table {
         table.heading_rows = headings.iter().map(|&at| lines[at].clone()).collect();
         table.preamble = (0..rows[0]).filter(|at| !headings.contains(at)).map(|at| head[at].1.clone()).collect();
         table.time = table.find_time(found, options)?;
+        let clocks = table.columns_of(&[Kind::Clock]);
+        table.has_clock_apart = table.time.get(1).is_some_and(|it| clocks.contains(it));
         Ok(table)
     }
 
@@ -81,13 +86,37 @@ impl Table {
         self.heading_parts(column).any(test)
     }
 
+    /// All of its parts.
+    pub fn heading(&self, column: usize) -> String {
+        Vec::from_iter(self.heading_parts(column)).join(" ")
+    }
+
+    /// The only column that has this heading.
+    pub fn named(&self, heading: &str) -> Option<usize> {
+        let wanted = alike(heading.trim());
+        words::only((0..self.width()).filter(|&column| self.is_headed(column, |it| alike(it) == wanted)))
+    }
+
+    /// Those of the first rows that are not empty.
+    pub fn filled_cells(&self, column: usize) -> impl Iterator<Item = &str> {
+        self.sample.iter().map(move |row| row.get(column)).filter(|it| !it.is_empty())
+    }
+
+    /// Appends the cells of a row's time to `text`.
+    pub fn write_time<'a>(&self, cell: impl Fn(usize) -> &'a str, text: &mut String) {
+        for (at, cell) in self.time.iter().map(|&column| cell(column)).enumerate() {
+            let date = (at == 0 && self.has_clock_apart).then(|| written::date_at_midnight(cell)).flatten();
+            text.extend([date.unwrap_or(cell), " "]);
+        }
+    }
+
     pub fn has_numbers(&self, column: usize) -> bool {
         self.sample.iter().any(|row| is_number(row.get(column)))
     }
 
     /// For a message.
     pub fn list(&self, columns: &[usize]) -> String {
-        let one = |&column: &usize| match Vec::from_iter(self.heading_parts(column)).join(" ") {
+        let one = |&column: &usize| match self.heading(column) {
             heading if heading.is_empty() => format!("{}", column + 1),
             heading => format!("{} {}", column + 1, quoted(&heading)),
         };
@@ -104,8 +133,6 @@ impl Table {
         if let Some(number) = text.parse::<usize>().ok().filter(|it| (1..=all.len()).contains(it)) {
             return Ok(number - 1);
         }
-        // The degree sign may have been lost in decoding.
-        let alike = |text: &str| text.to_lowercase().replace('°', "\u{fffd}");
         let matching =
             |test: &dyn Fn(&str) -> bool| Vec::from_iter(all.iter().copied().filter(|&it| self.is_headed(it, test)));
         let whole = matching(&|heading| alike(heading) == alike(&wanted));
@@ -134,15 +161,48 @@ impl Table {
             Some(text) => self.column(text, "--time")?,
             None => self.likeliest_time(found)?,
         };
-        let mut columns = vec![first];
-        if self.columns_of(&[Kind::Date]).contains(&first) {
-            let nearest =
-                self.columns_of(&[Kind::Clock]).into_iter().min_by_key(|&it| (it.abs_diff(first), it < first));
-            columns.push(nearest.ok_or_else(|| self.refusal("the dates have no times of day".into()))?);
-        }
+        let (clocks, mut dates) = (self.columns_of(&[Kind::Clock]), self.columns_of(&[Kind::Date, Kind::Whole]));
+        dates.retain(|&it| {
+            self.filled_cells(it).all(|it| kind(it) != Some(Kind::Whole) || written::date_at_midnight(it).is_some())
+        });
+        let nearest = |columns: &[usize]| columns.iter().copied().min_by_key(|&it| (it.abs_diff(first), it < first));
+        let mut columns = match (nearest(&dates), nearest(&clocks)) {
+            (Some(date), _) if clocks.contains(&first) => vec![date, first],
+            (_, clock) if self.columns_of(&[Kind::Date]).contains(&first) => {
+                vec![first, clock.ok_or_else(|| self.refusal("the dates have no times of day".into()))?]
+            }
+            // A database writes a date as its midnight. But a daily reading may also be at midnight, beside a length of time.
+            (_, Some(clock)) if dates.contains(&first) && words::is_only_of_time(&self.heading(clock)) => {
+                vec![first, clock]
+            }
+            (_, Some(clock)) if dates.contains(&first) && options.time.is_none() => {
+                let both = self.list(&[first, clock]);
+                return Err(
+                    self.refusal(format!("either of the columns {both} may have the times of day; give --time COLUMN"))
+                );
+            }
+            _ => vec![first],
+        };
         let next = columns[columns.len() - 1] + 1;
         columns.extend(written::is_half_of_day(self.sample[0].get(next)).then_some(next));
+        columns.extend(self.offsets_for(&columns));
         Ok(columns)
+    }
+
+    /// A column with the offset or the zone's abbreviation that each of these times lacks.
+    fn offsets_for(&self, time: &[usize]) -> Option<usize> {
+        let mut headed = (0..self.width()).filter(|&it| self.is_headed(it, words::is_of_zones));
+        headed.find(|&column| {
+            let cells = Vec::from_iter(time.iter().chain([&column]).map(|&it| self.sample[0].get(it)));
+            match written::parse(&cells.join(" ")) {
+                Some(Written::Civil(.., Suffix::None)) | Some(Written::Unix(_)) | None => false,
+                // A warehouse has zones too.
+                Some(Written::Civil(.., Suffix::Abbreviation(name))) => zones::is_known(name),
+                Some(Written::Civil(.., Suffix::Offset(_))) => {
+                    !self.is_headed(column, |it| words::is(it, &["zone"])) || cells[time.len()].len() > 2
+                }
+            }
+        })
     }
 
     fn likeliest_time(&self, found: Kind) -> Result<usize, Error> {
@@ -173,6 +233,11 @@ impl Table {
             _ => Err(self.refusal(format!("the columns {} all have times; give --time COLUMN", self.list(&columns)))),
         }
     }
+}
+
+/// For comparing headings. The degree sign may have been lost in decoding.
+fn alike(text: &str) -> String {
+    text.to_lowercase().replace('°', "\u{fffd}")
 }
 
 /// The first lines, with their numbers.
@@ -256,7 +321,9 @@ fn headings(above: &[Cells], times: &[usize]) -> (Option<usize>, Vec<usize>) {
     let is_over = |at: &usize| {
         let fits = names_time(at) || times.iter().all(|&column| above[*at].get(column).is_empty());
         let is_stated = words::zone_in_line(&Vec::from_iter(above[*at].iter()).join(" ")).is_some();
-        fits && above[*at].width() == above[names].width()
+        // A row of units may stop at the last column that has one.
+        let is_wider = above[*at].width() > above[names].width() && names_time(at) && is_all_text(&above[*at]);
+        fits && (is_wider || above[*at].width() == above[names].width())
             && above[*at].filled() >= 2
             && !has_time(at)
             && !is_annotation(at)
@@ -277,8 +344,19 @@ fn no_table(head: &[(u64, String)]) -> Error {
         };
         lines.windows(2).any(below)
     };
+    let unread_time = |separator| {
+        let is_unread = |cell: &&str| written::has_clock(cell) && kind(cell).is_none();
+        let lines = split(head, separator);
+        let rows = lines.iter().zip(head).filter(|(cells, _)| cells.iter().any(is_number));
+        rows.into_iter().find_map(|(cells, (line, _))| Some((*line, quoted(cells.iter().find(is_unread)?))))
+    };
     let why = if head.iter().any(|(_, line)| line.contains('\0') || line.starts_with("%PDF")) {
         "it is not text; export or save it as CSV"
+    } else if let Some((line, time)) = SEPARATORS.into_iter().find_map(unread_time) {
+        return Error::Line(
+            line,
+            format!("{time} is not a form of time that can be read; write it as 2026-02-13 15:04:05"),
+        );
     } else if SEPARATORS.into_iter().any(has_day_numbers) {
         "its times are a spreadsheet's day numbers; format them as dates with times, and save it again"
     } else {

@@ -6,6 +6,7 @@ use jiff::tz::Offset;
 use crate::DateOrder;
 use crate::number::split_digits;
 use crate::options::offset;
+use crate::zones::is_abbreviation;
 
 pub const DAY: i64 = 86_400_000;
 /// From 2000 to 2100. It spans less than a factor of 1,000, so a Unix time's size shows its unit.
@@ -48,17 +49,33 @@ pub enum Day {
     /// Year, month and day.
     Plain([i16; 3]),
     /// As they stand, with the year in two digits, or last.
-    Unordered([i16; 3]),
+    Unordered([i16; 3], Form),
+}
+
+/// How a date is written whose order it does not show. A spreadsheet rewrites those that exist in its own order, and leaves the rest.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Form {
+    /// What stands between the numbers. It is none around a month's name.
+    pub mark: Option<char>,
+    has_century: bool,
 }
 
 impl Day {
     pub fn date(self, order: DateOrder) -> Option<Date> {
         let [year, month, day] = match (self, order) {
-            (Day::Plain(parts), _) | (Day::Unordered(parts), DateOrder::Ymd) => parts,
-            (Day::Unordered([day, month, year]), DateOrder::Dmy)
-            | (Day::Unordered([month, day, year]), DateOrder::Mdy) => [year, month, day],
+            (Day::Plain(parts), _) | (Day::Unordered(parts, _), DateOrder::Ymd) => parts,
+            (Day::Unordered(_, Form { mark: None, .. }), DateOrder::Mdy) => return None,
+            (Day::Unordered([day, month, year], _), DateOrder::Dmy)
+            | (Day::Unordered([month, day, year], _), DateOrder::Mdy) => [year, month, day],
         };
         Date::new(if year < 100 { 2000 + year } else { year }, month.try_into().ok()?, day.try_into().ok()?).ok()
+    }
+}
+
+impl Written<'_> {
+    /// None if its date can be read in only one way.
+    pub fn form(self) -> Option<Form> {
+        if let Written::Civil(Day::Unordered(_, form), ..) = self { Some(form) } else { None }
     }
 }
 
@@ -87,6 +104,18 @@ pub fn parse(text: &str) -> Option<Written<'_>> {
     }
 }
 
+/// The date in a time that is midnight, as a database writes a date.
+pub fn date_at_midnight(cell: &str) -> Option<&str> {
+    let mut rest = Scanner(cell);
+    rest.day()?;
+    matches!(parts(cell)?, (_, Some(0), _)).then(|| &cell[..cell.len() - rest.0.len()])
+}
+
+/// Whether a text has what looks like a time of day.
+pub fn has_clock(text: &str) -> bool {
+    text.as_bytes().windows(4).any(|it| it[1] == b':' && [it[0], it[2], it[3]].iter().all(u8::is_ascii_digit))
+}
+
 fn unix(text: &str) -> Option<i64> {
     let mut text = Scanner(text);
     let (whole, fraction) = (text.digits().parse::<i64>().ok()?, text.fraction());
@@ -108,10 +137,7 @@ fn parts(text: &str) -> Option<(Option<Day>, Option<i64>, Suffix<'_>)> {
     let rest = text.0.split_once('[').filter(|(before, _)| !before.is_empty()).map_or(text.0, |(before, _)| before);
     let suffix = match rest.trim().trim_matches(['(', ')']) {
         "" => Suffix::None,
-        rest => offset(rest).map(Suffix::Offset).or_else(|| {
-            let is_abbreviation = (3..=5).contains(&rest.len()) && rest.bytes().all(|it| it.is_ascii_uppercase());
-            is_abbreviation.then_some(Suffix::Abbreviation(rest))
-        })?,
+        rest => offset(rest).map(Suffix::Offset).or(is_abbreviation(rest).then_some(Suffix::Abbreviation(rest)))?,
     };
     Some((day, clock, suffix))
 }
@@ -182,7 +208,11 @@ impl<'a> Scanner<'a> {
             let month = it.name(&MONTHS)?;
             it.skip(&BETWEEN);
             let last = it.number(&[1, 2, 4])?;
-            Some(Day::Plain(if first >= 100 { [first, month, last] } else { [last, month, first] }))
+            Some(match (first, last) {
+                (100.., _) => Day::Plain([first, month, last]),
+                (_, 100..) => Day::Plain([last, month, first]),
+                _ => Day::Unordered([first, month, last], Form { mark: None, has_century: false }),
+            })
         });
         named.or_else(|| {
             let mark = self.mark(&['-', '/', '.', '年'])?;
@@ -192,7 +222,8 @@ impl<'a> Scanner<'a> {
             self.skip(&[]);
             let parts = [first, second, self.number(&[1, 2, 4])?];
             self.mark(&['.', '日']);
-            Some(if first >= 100 { Day::Plain(parts) } else { Day::Unordered(parts) })
+            let form = Form { mark: Some(mark), has_century: parts[2] >= 100 };
+            Some(if first >= 100 { Day::Plain(parts) } else { Day::Unordered(parts, form) })
         })
     }
 

@@ -112,7 +112,7 @@ function Fields({ sensors }) {
       <label>${label("Rows, one choice to a line", "rows")}<textarea name="rows" placeholder="temperature,cellar=fridge" /></label>
       <label>${label("Column of times", "time")}<input name="time" /></label>
       <label>${label("The hour that comes twice", "repeated-hour")}${select("repeated_hour", { first: "First", second: "Second" })}</label>
-      <label class="tick"><input type="checkbox" name="overrule" value="true" />${label("The file's own zone, dates or unit are wrong", "overrule")}</label>
+      <label class="tick"><input type="checkbox" name="overrule" value="true" />${label("Go by these, whatever the file says or seems", "overrule")}</label>
       <label class="tick">
         <input type="checkbox" name="history" value="true" />${label("Page nobody for excursions from before the sensor was added", "history")}
       </label>
@@ -138,7 +138,7 @@ function Previewed({ preview: { sensors, notes } }) {
   `;
   return html`
     <${Table} headings=${["Sensor", ">Readings", "First (UTC)", "Last (UTC)", ">Least", ">Greatest"]}>${sensors.map(line)}<//>
-    <p class="note">Temperatures are in °C. ${notes.join(" ")}</p>
+    <p class="note">Temperatures are shown in °C. ${notes.join(" ")}</p>
   `;
 }
 

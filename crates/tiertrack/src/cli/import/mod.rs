@@ -45,7 +45,7 @@ pub struct Args {
     /// Which turn of the hour that comes twice is meant, where the order of the rows does not show it.
     #[arg(long, value_name = "first|second", help_heading = UNSAID)]
     repeated_hour: Option<Turn>,
-    /// Go by --zone, --dates and --unit even if the file states others.
+    /// Go by --zone, --dates and --unit even if the file states others, and take unlike rows as one series.
     #[arg(long, help_heading = UNSAID)]
     overrule: bool,
     // Spares a page for each old excursion. Off because a logger that arrives with a shipment must page for its journey. Turn it

@@ -46,7 +46,7 @@ pub struct Said {
     time: String,
     /// `first` or `second`.
     repeated_hour: String,
-    /// Go by these even if the file states others.
+    /// Go by these even if the file states others, and take rows that are unlike as one series.
     overrule: bool,
 }
 
@@ -73,7 +73,7 @@ impl Said {
 #[derive(Serialize, ToSchema)]
 pub struct Preview {
     sensors: Vec<Previewed>,
-    /// What would be passed over.
+    /// What would be passed over or overruled, and the columns, units, zone and order of dates that would be used.
     notes: Vec<String>,
 }
 

@@ -1,52 +1,11 @@
-//! Files as loggers, spreadsheets and other systems write them. Each is read rightly, or refused with what would settle it.
+//! Tables, times, values and units in their many forms.
 
 use std::fmt::Write;
 use std::io::Cursor;
 
-use jiff::Timestamp;
-use tiertrack_import::{Choice, Error, Import, Options, Order, Reading};
+use tiertrack_import::{Error, Import, Options, Order};
 
-/// `said` is the command's options, as `sensor a; zone UTC`.
-fn open(file: impl AsRef<[u8]>, said: &str, order: Order) -> Result<Import, Error> {
-    let (mut options, mut sensor, mut columns, mut rows) = (Options::default(), None, Vec::new(), Vec::new());
-    for (name, text) in said.split("; ").filter_map(|it| it.split_once(' ')) {
-        match name {
-            "sensor" => sensor = Some(text.into()),
-            "column" => columns.push(text.parse().unwrap()),
-            "rows" => rows.push(text.parse().unwrap()),
-            "zone" => options.zone = Some(text.parse().unwrap()),
-            "dates" => options.dates = Some(text.parse().unwrap()),
-            "unit" => options.unit = Some(text.parse().unwrap()),
-            "time" => options.time = Some(text.into()),
-            "repeated-hour" => options.repeated_hour = Some(text.parse().unwrap()),
-            "overrule" => options.overrule = true,
-            _ => panic!("no option {name}"),
-        }
-    }
-    options.choice = Choice::new(sensor, columns, rows).unwrap();
-    Import::read(Cursor::new(file.as_ref()), &options, order, 2_000_000)
-}
-
-/// As `a 02-03T10:00:00 4.5`, with the year left out if it is 2026.
-#[track_caller]
-fn read(file: impl AsRef<[u8]>, said: &str) -> Vec<String> {
-    let import =
-        open(&file, said, Order::BySensor).unwrap_or_else(|it| panic!("{it}\n{}", file.as_ref().escape_ascii()));
-    let show = |Reading { sensor, time, value, .. }| {
-        let time = Timestamp::from_millisecond(time).unwrap().to_string().replace("2026-", "").replace('Z', "");
-        format!("{} {time} {}", import.sensors[sensor as usize].sensor, value as f64 / 1000.0)
-    };
-    import.readings().map(|it| show(it.unwrap())).collect()
-}
-
-#[track_caller]
-fn refused(file: &str, said: &str, parts: &[&str]) {
-    let why = open(file, said, Order::BySensor).err().unwrap_or_else(|| panic!("it was read:\n{file}")).to_string();
-    assert!(parts.iter().all(|it| why.contains(it)), "{why}");
-}
-
-const IN_UTC: &str = "sensor a; zone UTC";
-const TWO: [&str; 2] = ["a 02-13T10:00:00 4.5", "a 02-13T10:05:00 -18"];
+use crate::{IN_UTC, TWO, open, read, refused};
 
 #[test]
 fn the_table_is_found_in_any_layout() {
@@ -88,7 +47,7 @@ fn each_way_to_write_a_time_reads_the_same() {
         "Fri, 13 Feb 2026 01:05:00 +0100",
         "February 13, 2026 12:05:00 AM",
         "00:05:00 13.02.2026",
-        "13-Feb-26 0:05",
+        "13-Feb-2026 0:05",
         "13.2.2026 00.05.00",
         "20260213T000500Z",
         "20260213000500",
@@ -180,7 +139,9 @@ fn the_hour_that_comes_twice_goes_by_the_order_of_the_rows() {
 fn a_unit_is_stated_or_given_and_only_temperatures_are_converted() {
     let file = "Time,Fridge F,Humidity\n1770976800,41,50\n";
     refused(file, "sensor a", &["line 2", "--unit"]);
-    assert_eq!(read(file, "column 2=a; column Hum=b; unit F"), ["a 02-13T10:00:00 5", "b 02-13T10:00:00 50"]);
+    let (both, with_percent) = ("column 2=a; column Hum=b; unit F", file.replace("Humidity", "Humidity (%)"));
+    assert_eq!(read(with_percent, both), ["a 02-13T10:00:00 5", "b 02-13T10:00:00 50"]);
+    refused(file, both, &["Humidity", "--overrule", "--unit C"]);
     refused("Time,K\u{fffd}k\n1770976800,280\n", "sensor a", &["--unit"]);
     refused("Time,T1 (K)\n1770976800,4\n", "sensor a", &["--unit"]);
     refused("Time,Value,Unit\n1770976800,4,A\n1770976900,4,F\n", "rows F=a", &["--unit"]);
