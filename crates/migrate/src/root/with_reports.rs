@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 
 use tiertrack_query::{DepotId, Millis};
-use tiertrack_root::{Reached, State};
+use tiertrack_root::vault::VaultStep;
+use tiertrack_root::{Command, Reached, State};
 
 use super::{end_release, state_to_replay_on};
 use crate::{Error, Release, Value};
@@ -27,7 +28,14 @@ pub(super) fn replay(
             Some((0, commands)) => {
                 for command in release.decode("Commands", commands)?.items() {
                     note_claims(&mut claims, &made, command)?;
-                    made.apply(command.clone().read()?);
+                    match command.clone().read()? {
+                        Command::Vault(VaultStep::Part { number, is_last, bytes }) => {
+                            if let Some(loaded) = made.gather_snapshot(number, is_last, bytes) {
+                                (made, claims) = (begin(release, Some(&loaded))?, Claims::new());
+                            }
+                        }
+                        command => drop(made.apply(command)),
+                    }
                 }
             }
             // What that release had made of an older folder.
@@ -98,7 +106,6 @@ fn unreached(state: &State, claims: Claims) -> BTreeMap<DepotId, Reached> {
 #[cfg(test)]
 mod tests {
     use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor};
-    use tiertrack_root::Command;
 
     use super::*;
 

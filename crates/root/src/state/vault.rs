@@ -250,10 +250,14 @@ impl State {
     }
 
     pub(super) fn take_part_of_state(&mut self, number: usize, is_last: bool, bytes: Arc<[u8]>) {
-        let snapshot = self.gather_part(number, is_last, bytes).and_then(|whole| inflate(&whole));
-        if let Some(Ok(state)) = snapshot.as_deref().map(State::restore) {
+        if let Some(Ok(state)) = self.gather_snapshot(number, is_last, bytes).as_deref().map(State::restore) {
             *self = state;
         }
+    }
+
+    /// Takes a [`VaultStep::Part`]. With the last, gives the snapshot that is to take this state's place, in the format of the release that made it.
+    pub fn gather_snapshot(&mut self, number: usize, is_last: bool, bytes: Arc<[u8]>) -> Option<Vec<u8>> {
+        inflate(&self.gather_part(number, is_last, bytes)?)
     }
 
     /// Call once the vault has been replayed. The operator vouches that the tokens which were `brought` have not been revoked.
