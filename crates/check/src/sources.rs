@@ -7,7 +7,7 @@ use super::faults::{Fault, Faults, Node, Outage, clear_of, may_be_mistimed};
 use super::fleet::Fleet;
 use super::history::History;
 use super::record::{Answered, Sighting, Watched};
-use super::sent::Sent;
+use super::sent::{Loss, Sent};
 use super::throttling::Ingress;
 use super::violation::{Kind, Violations};
 use super::witness::Witness;
@@ -158,13 +158,25 @@ impl Case<'_> {
             let explains = |&(began, ended): &(Ms, Ms)| {
                 began <= *from && source.reset_at <= Some(ended + LOG_TIME_SLACK + self.lead(source.reset_at, ended))
             };
-            let is_hidden = shown.iter().any(|&at| source.reset_at < Some(at) && Some(at) < source.covered_to);
+            let passes = |&at: &Ms| source.covered_to.is_some_and(|to| at < to && !self.is_whole_before_a_loss(at, to));
+            let is_hidden = shown.iter().filter(|&&at| source.reset_at < Some(at)).any(passes);
             let is_founded =
                 source.reset_at.is_none() || source.reset_at <= source.covered_to && causes.iter().any(explains);
             if is_hidden || !is_founded {
                 found.add(Kind::Reset, *from, || format!("{} has {causes:?}, and {shown:?}: {source:?}", self.name));
             }
         }
+    }
+
+    /// An old copy's `reset_at` is its last batch, and the disk that it replaced may have reported past that. Such coverage hides
+    /// nothing, if it is from before the first loss that could have given this `reset_at`, and all that was acknowledged in it counts.
+    fn is_whole_before_a_loss(&self, reset_at: Ms, covered_to: Ms) -> bool {
+        let could_give_it = |loss: &&Loss| reset_at <= loss.at + LOG_TIME_SLACK + self.lead(Some(reset_at), loss.at);
+        let Some(loss) = self.sent.losses.iter().find(could_give_it) else { return false };
+        let counts = |at: Ms| self.history.batches.binary_search_by_key(&at, |it| it.0).is_ok();
+        let acknowledged = self.sent.batches[..loss.batches].iter().filter_map(|it| it.logged_at);
+        covered_to <= loss.at + self.lead(Some(covered_to), loss.at)
+            && acknowledged.filter(|at| (reset_at + 1..=covered_to).contains(at)).all(counts)
     }
 
     fn check_stale(&self, Sighting { source, first, from, until, .. }: &Sighting, found: &mut Violations) {

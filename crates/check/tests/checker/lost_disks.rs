@@ -63,3 +63,15 @@ fn a_pending_reading_frees_only_its_own_batch_from_its_log_time() {
     };
     assert_eq!([count_later(0), count_later(1)], [vec![], vec![Receipt]]);
 }
+
+#[test]
+fn a_reset_may_be_before_what_the_lost_disk_had_reported_but_must_show_before_the_next_one_is_covered() {
+    let shown_from = |second: usize| {
+        found(|run| {
+            for (frame, shown) in run.frames.iter_mut().zip(0..) {
+                frame.sources[3].reset_at = frame.sources[3].reset_at.map(|at| at - 500).filter(|_| shown >= second);
+            }
+        })
+    };
+    assert_eq!([shown_from(0), shown_from(102)], [vec![], vec![Reset]]);
+}

@@ -56,9 +56,20 @@ impl Feeder {
     }
 
     /// Call once no reading is pending anywhere, since one may be passed on to this depot.
-    pub async fn close(self) {
+    pub async fn close(&self) {
         if let Err(error) = self.keep_log().await {
             eprintln!("cannot read the log of {}: {error:#}", self.name());
+        }
+    }
+
+    /// Call after the closing snapshot. Until a depot that has had another disk is covered, its log may be that disk's own, with
+    /// readings that were sent again at new log times. What counts is the log that it has once it has rebased.
+    pub async fn read_log_again(&self, feed: &mut Feed) {
+        if feed.has_had_another_disk() {
+            match self.whole_log().await {
+                Ok(log) => feed.log = Some(log),
+                Err(error) => eprintln!("cannot read the log of {} again: {error:#}", self.name()),
+            }
         }
     }
 
@@ -234,17 +245,22 @@ impl Feeder {
     /// Reads the depot's whole log, if its receipts may not say when each reading counts.
     async fn keep_log(&self) -> Result<()> {
         let (mut feed, fleet) = (self.feed.lock().await, &self.workload.fleet);
+        if feed.lacks_log(fleet, self.depot) {
+            let log = self.whole_log().await?;
+            feed.last_logged_at = feed.last_logged_at.max(log.last().map(|line| line.logged_at));
+            feed.log = Some(log);
+        }
+        Ok(())
+    }
+
+    async fn whole_log(&self) -> Result<Vec<Line>> {
         let began = self.clock.elapsed();
-        while feed.lacks_log(fleet, self.depot) {
+        loop {
             match self.log("").await {
-                Ok(log) => {
-                    feed.last_logged_at = feed.last_logged_at.max(log.last().map(|line| line.logged_at));
-                    feed.log = Some(log);
-                }
+                Ok(log) => return Ok(log),
                 Err(error) => self.pause_after(error, began).await?,
             }
         }
-        Ok(())
     }
 
     async fn log(&self, filter: &str) -> Result<Vec<Line>> {

@@ -46,6 +46,11 @@ pub struct Load {
 impl Load {
     /// Returns when the last batch is acknowledged.
     pub async fn run(self) -> Result<Evidence> {
+        Ok(self.run_and_stand_by().await?.0)
+    }
+
+    /// The same, for a run whose depots' logs can be read again after its close.
+    pub async fn run_and_stand_by(self) -> Result<(Evidence, Feeders)> {
         let Load { workload, network, firewall, depots, with_faults, launched } = self;
         let clock = Stopwatch::new(workload.start);
         let (mut feeders, mut feeds) = (JoinSet::new(), BTreeMap::new());
@@ -68,14 +73,25 @@ impl Load {
         if !workload.fleet.corrections.is_empty() {
             let _ = tokio::time::timeout(PASSED_ON_WITHIN, await_none_pending(&network.nodes)).await;
         }
-        stream::iter(feeders).for_each_concurrent(LOGS_AT_ONCE, Feeder::close).await;
+        stream::iter(Vec::from_iter(feeders.iter().map(Feeder::close))).buffer_unordered(LOGS_AT_ONCE).count().await;
 
         let mut evidence = Evidence::new(workload.plan.clone(), workload.start);
         for (depot, feed) in feeds {
             evidence.feeds.insert(depot, std::mem::take(&mut *feed.lock().await));
         }
         let link_bytes = link_bytes(&network.nodes).await;
-        Ok(Evidence { outages, violations, traffic: vec![traffic], usage: vec![usage], link_bytes, ..evidence })
+        let (traffic, usage) = (vec![traffic], vec![usage]);
+        Ok((Evidence { outages, violations, traffic, usage, link_bytes, ..evidence }, Feeders(feeders)))
+    }
+}
+
+pub struct Feeders(Vec<Feeder>);
+
+impl Feeders {
+    pub async fn read_logs_again(self, evidence: &mut Evidence) {
+        let mut feeds = BTreeMap::from_iter(evidence.feeds.iter_mut().map(|(&depot, feed)| (depot, feed)));
+        let each = Vec::from_iter(self.0.iter().filter_map(|it| Some(it.read_log_again(feeds.remove(&it.depot)?))));
+        stream::iter(each).buffer_unordered(LOGS_AT_ONCE).count().await;
     }
 }
 

@@ -251,9 +251,9 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     });
     let visited = load.depots.iter().filter(|_| is_own_chaos(args)).map(|depot| depot.1.clone());
     let staff = tokio::spawn(on_site::write_notes(visited.collect()));
-    let (loading, mut loaded) = (tokio::spawn(load.run()), None);
+    let (loading, mut loaded) = (tokio::spawn(load.run_and_stand_by()), None);
     let load_done = async {
-        let feeds = loaded.insert(loading.await).iter().flatten().flat_map(|evidence| &evidence.feeds);
+        let feeds = loaded.insert(loading.await).iter().flatten().flat_map(|(evidence, _)| &evidence.feeds);
         feeds.filter_map(|(&depot, feed)| Some((fleet.depots[depot].name.clone(), feed.last_logged_at?))).collect()
     };
     let mut evidence =
@@ -262,7 +262,9 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     drop(closing);
     let alerts = sink.finish().await;
     evidence.watched.as_mut().context("nothing was watched")?.excursions.alerts = Some(alerts);
-    evidence.merge(loaded.context("the load did not end")???)?;
+    let (mut fed, feeders) = loaded.context("the load did not end")???;
+    feeders.read_logs_again(&mut fed).await;
+    evidence.merge(fed)?;
     evidence.outages.splice(..0, restarts);
     for (during, counts) in last_counts.await?? {
         evidence.traffic[0].sample(during, counts, &network.nodes.nodes, &fleet);
