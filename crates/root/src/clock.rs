@@ -39,16 +39,19 @@ pub struct KeptTime {
     unshown: Option<(Duration, Mono)>,
     /// A time that most roots' clocks have stepped to, and since when.
     step: Option<(ClockOffset, Mono)>,
+    /// It was chosen as the later of two clocks, which were this far apart, and no third has told which of them is right.
+    #[serde(default)]
+    may_be_ahead_by: Duration,
 }
 
 impl KeptTime {
     /// The same on a machine whose monotonic clock reads `lead` more.
     fn shifted(self, lead: Duration) -> KeptTime {
         KeptTime {
-            era: self.era,
             offset: self.offset - lead,
             unshown: self.unshown.map(|(size, until)| (size, until + lead)),
             step: self.step.map(|(to, since)| (to - lead, since + lead)),
+            ..self
         }
     }
 
@@ -60,7 +63,8 @@ impl KeptTime {
             (Some(own), Some(told)) => is_near(own.0, told.0),
             (own, told) => own == told,
         };
-        self.era == other.era && is_near(self.offset, other.offset) && has_same_step
+        let is_same_choice = (self.era, self.may_be_ahead_by) == (other.era, other.may_be_ahead_by);
+        is_same_choice && is_near(self.offset, other.offset) && has_same_step
     }
 }
 
@@ -212,18 +216,21 @@ impl Timekeeper {
         if self.proposed.is_some() {
             return None;
         }
-        let (offset, unshown) = match self.kept {
+        let (offset, unshown, may_be_ahead_by) = match self.kept {
             // A restore is no step, but the state has to learn that its recorded time is the last again.
-            Some(kept) if !self.record.is_unbroken => (kept.offset, kept.unshown),
+            Some(kept) if !self.record.is_unbroken => (kept.offset, kept.unshown, kept.may_be_ahead_by),
             Some(kept) => {
                 let offset = self.weigh_step(now, kept, hubs)?;
                 let size = offset - kept.offset;
-                (offset, (size > Duration::ZERO).then_some((size, now.mono + CLOCK_STEP_NOTICE)))
+                (offset, (size > Duration::ZERO).then_some((size, now.mono + CLOCK_STEP_NOTICE)), Duration::ZERO)
             }
-            None => (self.choose(now, hubs).map_err(|why| self.doubt = Some(why)).ok()?, None),
+            None => {
+                let offset = self.choose(now, hubs).map_err(|why| self.doubt = Some(why)).ok()?;
+                (offset, None, self.clocks.agreed(now).map_or(Duration::ZERO, |middle| offset - *middle.start()))
+            }
         };
         let era = offset.at(now.mono);
-        self.proposed = Some(KeptTime { era, offset, unshown, step: None });
+        self.proposed = Some(KeptTime { era, offset, unshown, step: None, may_be_ahead_by });
         Some(Command::SetTime(era))
     }
 
@@ -233,7 +240,7 @@ impl Timekeeper {
             // The command has been a while on its way, and that root's heartbeats have not.
             let clock = self.clocks.of_roots(now).find(|(name, _)| Some(*name) == accepted_from.as_deref());
             let offset = clock.map_or(ClockOffset::new(time, now.mono), |(_, offset)| offset);
-            KeptTime { era: time, offset, unshown: None, step: None }
+            KeptTime { era: time, offset, unshown: None, step: None, may_be_ahead_by: Duration::ZERO }
         });
         let step = kept.offset - self.read(now).wall_offset();
         if step.abs() > SMALL_CLOCK_STEP {
@@ -244,17 +251,20 @@ impl Timekeeper {
 
     /// Follows a small step of the agreed time, and returns a larger one that has lasted and is allowed.
     fn weigh_step(&mut self, now: Now, mut kept: KeptTime, hubs: usize) -> Option<ClockOffset> {
-        let agreed = self.clocks.agreed(now).map(|middle| kept.offset.clamp(*middle.start(), *middle.end()));
+        let middle = self.clocks.agreed(now);
+        let agreed = middle.as_ref().map(|middle| kept.offset.clamp(*middle.start(), *middle.end()));
+        let small_steps = -(SMALL_CLOCK_STEP + kept.may_be_ahead_by)..=SMALL_CLOCK_STEP;
         match agreed {
             None => kept.step = kept.step.filter(|_| now.mono - self.step_seen_at < STEP_LAPSES),
             Some(agreed) if (agreed - kept.offset).abs() <= CLOCK_GRAIN => kept.step = None,
-            Some(agreed) if (agreed - kept.offset).abs() <= SMALL_CLOCK_STEP => {
-                (kept.offset, kept.step) = (agreed, None)
-            }
+            Some(agreed) if small_steps.contains(&(agreed - kept.offset)) => (kept.offset, kept.step) = (agreed, None),
             Some(agreed) => {
                 let earlier = kept.step.filter(|&(to, _)| (to - agreed).abs() <= CLOCK_TOLERANCE);
                 (kept.step, self.step_seen_at) = (earlier.or(Some((agreed, now.mono))), now.mono);
             }
+        }
+        if let Some(middle) = middle.filter(|_| kept.step.is_none()) {
+            kept.may_be_ahead_by = (kept.offset - *middle.start()).clamp(Duration::ZERO, kept.may_be_ahead_by);
         }
         self.kept = Some(kept);
         let has_lasted = kept.step.is_some_and(|(_, since)| now.mono - since >= ROOT_CLOCK_WAIT);

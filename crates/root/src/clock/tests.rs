@@ -29,7 +29,8 @@ impl Group {
     fn running(error: Millis, roots: &[Option<Millis>], hubs: &[Option<Millis>]) -> Group {
         let mut group = Group::rebooted(-error, roots, hubs);
         let offset = ClockOffset::new(T + error, Mono::ZERO);
-        group.leader.kept = Some(KeptTime { era: 1, offset, unshown: None, step: None });
+        group.leader.kept =
+            Some(KeptTime { era: 1, offset, unshown: None, step: None, may_be_ahead_by: Duration::ZERO });
         group.restart_leader();
         group
     }
@@ -213,7 +214,7 @@ fn a_leader_that_has_rebooted_takes_the_time_that_another_root_has_kept_unless_t
         let offset = ClockOffset::new(T, Mono::from_millis(777_000));
         group.hear(1, HOUR, 0, None);
         assert!(group.leader.lead(group.now(), 0).is_none());
-        group.hear(2, 0, 0, Some(KeptTime { era, offset, unshown: None, step: None }));
+        group.hear(2, 0, 0, Some(KeptTime { era, offset, unshown: None, step: None, may_be_ahead_by: Duration::ZERO }));
         assert_eq!(group.after(2), Ok(error));
     }
 }
@@ -255,4 +256,21 @@ fn a_follower_shows_the_leaders_time_and_carries_on_with_its_step() {
     follower.take_over(at(1000), group.record, None);
     let errors = [1000, 30_000].map(|after| follower.shown(at(after)) - (T + 550_000 + after));
     assert_eq!((errors, follower.confirmed(at(1000))), ([0, HOUR], None));
+}
+
+#[test]
+fn a_time_that_was_chosen_between_two_clocks_is_put_right_as_soon_as_a_third_is_heard() {
+    for [second, third] in [[Some(4500), TRUE], [TRUE, TRUE]] {
+        for absent in [None, Some(HOUR)] {
+            let mut group = Group::rebooted(60_000, &[TRUE, Some(4500), absent], &[TRUE]);
+            assert_eq!(group.after(60), Ok(4500));
+            group.restart_leader();
+            assert_eq!(group.after(60), Ok(4500));
+            group.roots = vec![TRUE, second, third];
+            assert_eq!(group.after(1), Ok(0));
+
+            group.roots = vec![Some(-4500); 3];
+            assert_eq!(group.after(60), Ok(0), "any later step must last");
+        }
+    }
 }

@@ -7,6 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
 use tiertrack_root::KeptTime;
 use tokio::sync::watch;
 
@@ -15,8 +16,8 @@ use super::handle::blocking;
 #[derive(Serialize, Deserialize)]
 struct Note {
     boot: String,
-    time: KeptTime,
-    /// The CRC-32 of `time` as JSON.
+    time: Box<RawValue>,
+    /// The CRC-32 of `time` as it is written.
     checksum: u32,
 }
 
@@ -32,19 +33,20 @@ fn boot() -> Option<String> {
     Some(Vec::from_iter(boot.split_whitespace().chain(offsets.split_whitespace())).join(" "))
 }
 
-fn checksum(time: &KeptTime) -> u32 {
-    crc32fast::hash(&serde_json::to_vec(time).expect("numbers can be serialised"))
+fn checksum(time: &RawValue) -> u32 {
+    crc32fast::hash(time.get().as_bytes())
 }
 
 pub(super) fn load(tls: &Path) -> Option<KeptTime> {
     let note: Note = serde_json::from_slice(&crate::unreadable::read(&file(tls)).ok()?).ok()?;
-    (note.checksum == checksum(&note.time) && Some(note.boot) == boot()).then_some(note.time)
+    let is_good = note.checksum == checksum(&note.time) && Some(note.boot) == boot();
+    serde_json::from_str(note.time.get()).ok().filter(|_| is_good)
 }
 
 fn save(tls: &Path, time: KeptTime) -> std::io::Result<()> {
     let Some(boot) = boot() else { return Ok(()) };
-    let draft = file(tls).with_extension("new");
-    fs::write(&draft, serde_json::to_vec(&Note { boot, time, checksum: checksum(&time) })?)?;
+    let (draft, time) = (file(tls).with_extension("new"), to_raw_value(&time)?);
+    fs::write(&draft, serde_json::to_vec(&Note { boot, checksum: checksum(&time), time })?)?;
     fs::rename(draft, file(tls))
 }
 
@@ -80,5 +82,13 @@ mod tests {
             fs::write(file(folder.path()), other).unwrap();
             assert_eq!(load(folder.path()), None);
         }
+    }
+
+    #[test]
+    fn an_upgrade_from_release_0_6_is_no_reboot() {
+        let (folder, time) = (tempfile::tempdir().unwrap(), r#"{"era":9,"offset":8,"unshown":null,"step":null}"#);
+        let (boot, checksum) = (boot().unwrap(), crc32fast::hash(time.as_bytes()));
+        fs::write(file(folder.path()), format!(r#"{{"boot":"{boot}","time":{time},"checksum":{checksum}}}"#)).unwrap();
+        assert_eq!(load(folder.path()), Some(serde_json::from_str(time).unwrap()));
     }
 }
