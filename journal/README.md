@@ -22,6 +22,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 ## The other decisions
 
 **The protocol**
+- [How far back a new column speaks](new-columns.md)
 - [The stages of a retirement](retirement-stages.md)
 - [Small causes of lost and misstated readings](small-causes.md)
 - [Maxima over `latest`: merged at the hub, or kept per depot?](extremes.md)

@@ -1,5 +1,7 @@
 # A new column left a moved sensor's past out of its customer's report
 
+Since 0.7.0 this holds only for [a column that copies another](../new-columns.md).
+
 **Found by** an outside test of the operator's tools.
 
 **How it showed.** A warm truck was moved, and `client` was then renamed `customer`. The roots counted 10 warm readings for that customer. `ask` counted none, and the report left the truck out.

@@ -293,15 +293,14 @@ fn retired_once(all: Vec<Description>) -> Vec<Description> {
 fn fill_added_columns(all: &mut [Description]) {
     for place in (0..all.len()).rev() {
         let Some(next) = all[place + 1..].iter().find(|it| it.has_number_of(&all[place])) else { continue };
-        let own = &all[place].labels;
+        let own = all[place].labels.clone();
         // Release 0.4.0 gave a retired number its sensor's present text, even if that renamed the column of its former owner.
         let newest = all.iter().rfind(|it| !it.is_retired && (it.founded, it.version) < (next.founded, next.version));
         let mut dropped = own.iter().filter(|(column, _)| !next.labels.contains_key(*column));
-        if next.is_retired && dropped.any(|(column, text)| newest.and_then(|it| it.labels.get(column)) != Some(text)) {
-            continue;
-        }
+        let is_in_doubt =
+            next.is_retired && dropped.any(|(column, text)| newest.and_then(|it| it.labels.get(column)) != Some(text));
         for (column, text) in &*next.labels.clone() {
-            if !all[place].labels.contains_key(column) {
+            if !own.contains_key(column) && (!is_in_doubt || own.values().any(|it| it == text)) {
                 Arc::make_mut(&mut all[place].labels).insert(column.clone(), text.clone());
             }
         }

@@ -125,7 +125,13 @@ impl DepotEntry {
 
     /// Its own labels, as they are for the readings of one of its sensors.
     pub(crate) fn labels_of(&self, sensor: usize) -> &[String] {
-        self.former_labels.iter().find(|(until, _)| sensor < *until).map_or(&self.labels, |(_, labels)| labels)
+        self.era_of(sensor).map_or(&self.labels, |era| &self.former_labels[era].1)
+    }
+
+    /// A sensor's place in `former_labels`, if it has one.
+    pub(crate) fn era_of(&self, sensor: usize) -> Option<usize> {
+        let era = self.former_labels.partition_point(|(until, _)| *until <= sensor);
+        (era < self.former_labels.len()).then_some(era)
     }
 
     /// Sets those for each of its sensors in turn.

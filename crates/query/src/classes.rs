@@ -33,7 +33,7 @@ impl Classes {
         self.clear(depot);
         let (mut others, mut lasts) = (HashMap::default(), Vec::new());
         for ((no, sensor), &set) in (0..=SensorNo::MAX).zip(&depot.sensors).zip(&depot.label_sets) {
-            let former = depot.former_labels.iter().position(|(until, _)| usize::from(no) < *until);
+            let former = depot.era_of(no.into());
             let known = if sensor.retired.is_none() && former.is_none() {
                 self.by_set.resize(self.by_set.len().max(set as usize + 1), None);
                 &mut self.by_set[set as usize]

@@ -4,7 +4,7 @@
 //! empty name and empty values, until another is added.
 //!
 //! A sensor keeps the text of a column that is dropped, and has it again if that column comes back. Where the fleet then gives
-//! another, that is a relabel. So no number ever stands for readings that were logged under two texts.
+//! another, that is a relabel. So no number ever stands for readings that were logged under two texts. `new_columns` gives the other texts.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +12,7 @@ use indexmap::{IndexMap, IndexSet};
 
 use crate::condition::Label;
 use crate::sql::Schema;
-use crate::{Catalog, DepotId, Edition, Fleet, FleetDiff, Problems, Profile, SensorNo};
+use crate::{Catalog, DepotId, Edition, Fleet, FleetDiff, FleetEdit, Problems, Profile, SensorNo};
 
 /// For each sensor.
 const MOST_DROPPED: usize = 16;
@@ -62,8 +62,13 @@ impl Columns {
         self.0.iter().map(label).collect()
     }
 
-    /// Whether two sets of old labels differ only in columns that are kept. If not, a new column may be an old one renamed, and the
-    /// text that one set has in it is not the other's.
+    /// The place of each new column among the labels, and in the file.
+    pub fn added(&self) -> impl Iterator<Item = (usize, usize)> {
+        let in_file = |column: &Column| if let Column::Added(place) = *column { Some(place) } else { None };
+        self.0.iter().enumerate().filter_map(move |(place, column)| Some((place, in_file(column)?)))
+    }
+
+    /// Whether two sets of old labels differ only in columns that are kept. Releases 0.5.0 and 0.6.0 gave both the same new texts then.
     fn drops_alike(&self, a: &[String], b: &[String]) -> bool {
         a.iter().zip(b).zip(&self.0).all(|((a, b), column)| a == b || matches!(column, Column::Kept(_)))
     }
@@ -84,6 +89,7 @@ impl Catalog {
     pub(crate) fn merge_columns(
         &mut self,
         (fleet, sent_by): (&Fleet, Option<usize>),
+        edit: Option<&FleetEdit>,
         diff: &mut FleetDiff,
     ) -> Result<[Columns; 2], Problems> {
         let schema = self.schema.clone();
@@ -109,9 +115,13 @@ impl Catalog {
         if !(diff.columns_added.is_empty() && diff.columns_dropped.is_empty()) {
             let mut before = self.clone();
             before.schema = schema;
-            self.carry_labels(fleet, &of_depots, &of_sensors);
+            let (fills_apart, no_rows) = (self.edition == Edition::Present, &Fleet::default());
+            self.carry_labels(if fills_apart { no_rows } else { fleet }, &of_depots, &of_sensors);
             if !diff.columns_dropped.is_empty() || self.depots.iter().any(|depot| !depot.dropped_labels.is_empty()) {
                 self.keep_texts(&before);
+            }
+            if fills_apart && !diff.columns_added.is_empty() && !self.depots.is_empty() {
+                self.fill_new_columns(&before, (fleet, edit), [&of_depots, &of_sensors]);
             }
         }
         Ok([of_depots, of_sensors])
@@ -135,6 +145,7 @@ impl Catalog {
         query.map(|query| format!("query `{}`", query.name)).or(rule.map(|rule| format!("rule `{}`", rule.name)))
     }
 
+    /// Only earlier editions give it rows, to fill the new columns from.
     fn carry_labels(&mut self, fleet: &Fleet, of_depots: &Columns, of_sensors: &Columns) {
         let depot_rows: foldhash::HashMap<_, _> = fleet.depots.iter().map(|it| (&it.name, &it.labels)).collect();
         let sensor_rows = fleet.sensors.iter().take_while(|_| !self.depots.is_empty());
@@ -180,7 +191,7 @@ impl Catalog {
             let mut own_rows = foldhash::HashMap::default();
             let of_sensor = Vec::from_iter(dropped_at.into_iter().enumerate().map(|(number, dropped_at)| {
                 let earlier = dropped_at.map_or(&[][..], |place| &old.dropped_labels[place].0);
-                let era = depot.former_labels.iter().position(|(until, _)| number < *until);
+                let era = depot.era_of(number);
                 let row = || rows.insert_full((earlier, old.labels_of(number), depot.labels_of(number).to_vec())).0;
                 let row = *own_rows.entry((dropped_at, era)).or_insert_with(row);
                 let outcome = outcomes.entry((row, old.label_sets[number], depot.label_sets[number]));
@@ -189,7 +200,7 @@ impl Catalog {
                     let mut own = self.label_sets[depot.label_sets[number] as usize].clone();
                     let mut shared = depot.labels_of(number).to_vec();
                     let texts = earlier.iter().map(|it| (&*it.0, &*it.1)).chain(before.labels(id, number as SensorNo));
-                    let gone = put_back(&self.schema, [&mut own, &mut shared], texts);
+                    let gone = put_back((&self.schema, self.edition), [&mut own, &mut shared], texts);
                     (sets.insert_full(own).0 as u32, shared, gone)
                 });
                 place
@@ -212,14 +223,16 @@ impl Catalog {
 
 /// Puts each column's text in a sensor's own labels or its depot's, and returns the last few that have no place there.
 fn put_back<'a>(
-    Schema { sensor_labels, depot_labels }: &Schema,
+    (Schema { sensor_labels, depot_labels }, edition): (&Schema, Edition),
     [own, shared]: [&mut [String]; 2],
     texts: impl Iterator<Item = (&'a str, &'a str)>,
 ) -> Vec<(String, String)> {
     let mut gone = Vec::new();
     for (column, text) in texts {
         let mut places = sensor_labels.iter().zip(&mut *own).chain(depot_labels.iter().zip(&mut *shared));
-        match places.find(|(name, _)| *name == column) {
+        match places
+            .find(|(name, _)| *name == column || edition == Edition::Present && name.eq_ignore_ascii_case(column))
+        {
             Some((_, place)) => text.clone_into(place),
             None => gone.push((column.to_owned(), text.to_owned())),
         }

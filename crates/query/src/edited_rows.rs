@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::HashSet;
 
 use crate::fleet_rows::lacking;
-use crate::{Catalog, DepotId, FleetDiff, FleetEdit, StaleAfter, effort};
+use crate::{Catalog, DepotId, FleetDiff, FleetEdit, SensorNo, StaleAfter, effort};
 
 /// One hub, depot, sensor, column or mapping. It has a text for each of the `columns`, on each side where it is in the fleet.
 pub struct EditedRow<'a> {
@@ -35,8 +35,14 @@ impl Catalog {
                 visit(EditedRow { kind, name, columns, before: row(old, name), after: row(self, name) });
             }
         };
-        let column = |of: &Catalog, name: &str| of.columns().contains(name).then(|| vec![name.to_owned()]);
-        each("column", diff.columns().collect(), &["name".into()], &column);
+        let column = |of: &Catalog, name: &str| {
+            let files = [("depots.csv", &of.schema.depot_labels), ("sensors.csv", &of.schema.sensor_labels)];
+            let (file, _) = files.into_iter().find(|(_, names)| names.iter().any(|it| it == name))?;
+            // Its file is told only if it has moved.
+            let has_moved = [old, self].iter().all(|it| it.columns().contains(name));
+            Some(vec![name.to_owned(), if has_moved { file.into() } else { String::new() }])
+        };
+        each("column", diff.columns().collect(), &["name".into(), "file".into()], &column);
 
         let hub = |of: &Catalog, name: &str| {
             let found = of.hubs.iter().find(|it| it.name == name && !it.retired)?;
@@ -62,6 +68,25 @@ impl Catalog {
         let depots = Vec::from_iter((0..self.depots.len() as DepotId).filter(is_touched));
         self.each_edited_depot(old, &depots, &mut visit);
         self.each_edited_sensor(old, (edit, diff), &depots, &mut visit);
+        self.each_lost_text(old, diff, &mut visit);
+    }
+
+    /// A sensor that is relabelled as columns change may have changed hands. No row of its file has its old text in one that has left that file.
+    fn each_lost_text(&self, old: &Catalog, diff: &FleetDiff, visit: &mut impl FnMut(EditedRow)) {
+        let columns = &diff.columns_dropped;
+        let row = |of: &Catalog, (id, no)| {
+            let text = |column: &String| of.labels(id, no).find(|it| it.0 == column).map_or("", |it| it.1).to_owned();
+            Some(columns.iter().map(text).collect())
+        };
+        let names = diff.sensors_relabelled.iter().map(String::as_str).filter(|_| !columns.is_empty());
+        let working = |of: &'_ Catalog| {
+            let sensor = |(id, no): (DepotId, SensorNo)| &of.depots[id as usize].sensors[usize::from(no)];
+            let places = of.places_of(names.clone()).into_iter().filter(|&it| sensor(it).retired.is_none());
+            BTreeMap::from_iter(places.map(|it| (sensor(it).name.clone(), it)))
+        };
+        for ((name, was), is) in working(old).into_iter().zip(working(self).into_values()) {
+            visit(EditedRow { kind: "sensor", name: &name, columns, before: row(old, was), after: row(self, is) });
+        }
     }
 
     fn each_edited_depot(&self, old: &Catalog, depots: &[DepotId], visit: &mut impl FnMut(EditedRow)) {

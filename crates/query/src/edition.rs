@@ -13,6 +13,7 @@ pub enum Edition {
     Release0_4,
     /// Presets have no `device`, and `sent_by` is a label.
     Release0_5,
+    /// A new column speaks for all of the past, unless it comes with the drop of one in which that past differed.
     Release0_6,
     #[default]
     Present,
@@ -36,6 +37,13 @@ impl Catalog {
 }
 
 impl FleetEdit {
+    /// Only this release's edition is sure to make the same catalog of such a change.
+    pub fn adds_a_column(&self) -> bool {
+        self.changed_columns
+            .iter()
+            .any(|it| self.rows.sensor_labels.contains(it) || self.rows.depot_labels.contains(it))
+    }
+
     /// Whether release 0.4.0 might make another catalog of it, or one whose mappings its depots cannot read.
     pub fn rests_on_edition(&self) -> bool {
         let (rows, changed) = (&self.rows, &self.changed_columns);

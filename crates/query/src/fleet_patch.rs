@@ -85,12 +85,14 @@ impl Catalog {
             rows.depot_labels.push(column);
             rows.depots.iter_mut().for_each(|row| row.labels.push(String::new()));
         }
+        let is_kept = |name: &&str| rows.depot_labels.iter().chain(&rows.sensor_labels).any(|it| it == name);
+        let drops_a_column = !self.columns().iter().all(is_kept);
         let (mut relabelled, mut unchanged) = (Vec::new(), Vec::new());
         let depots = HashMap::from_iter(rows.depots.iter().map(|row| (&row.name, row)));
         let sensors = HashSet::from_iter(rows.sensors.iter().map(|row| row.name.clone()));
         for depot in self.working_depots() {
             if let Some(row) = depots.get(&depot.name) {
-                relabelled.extend(self.relabels(depot, row, &rows.depot_labels).then_some(depot));
+                relabelled.extend(self.relabels(depot, row, &rows.depot_labels, drops_a_column).then_some(depot));
             } else if retired_nodes.contains(&depot.name) {
                 let staying = depot.sensors.iter().filter(|it| it.retired.is_none() && !sensors.contains(&it.name));
                 retired_sensors.extend(staying.map(|sensor| sensor.name.clone()));
@@ -111,13 +113,17 @@ impl Catalog {
         Ok(FleetEdit { rows, retired_nodes, retired_sensors, mappings, ..FleetEdit::default() })
     }
 
-    fn relabels(&self, depot: &DepotEntry, row: &FleetDepot, columns: &[String]) -> bool {
+    /// Whether its row may relabel any of its sensors.
+    fn relabels(&self, depot: &DepotEntry, row: &FleetDepot, columns: &[String], drops_a_column: bool) -> bool {
         let old = |column| self.schema.depot_labels.iter().zip(&depot.labels).find(|it| it.0 == column);
         // A column that comes back has its old texts, unless a row gives another.
         let dropped = || depot.dropped_labels.iter().flat_map(|(labels, _)| labels);
         columns.iter().zip(&row.labels).any(|(column, text)| match old(column) {
             Some((_, old)) => old != text,
             None if self.edition == crate::Edition::Release0_4 => false,
+            None if self.edition == crate::Edition::Present && !text.is_empty() => {
+                drops_a_column || !depot.dropped_labels.is_empty() || self.columns().contains(&**column)
+            }
             None => dropped().any(|(name, old)| name.eq_ignore_ascii_case(column) && old != text),
         })
     }

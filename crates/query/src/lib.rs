@@ -41,6 +41,7 @@ mod lineage;
 mod matcher;
 mod memory;
 mod name_index;
+mod new_columns;
 mod new_groups;
 mod one_off;
 mod outline;

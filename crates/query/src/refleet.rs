@@ -135,7 +135,7 @@ impl Catalog {
     pub(crate) fn merge(&mut self, fleet: &Fleet, edit: Option<&FleetEdit>, now: Time) -> Result<FleetDiff, Problems> {
         let (mut diff, size) = (FleetDiff::default(), (self.depots.len(), self.sensor_count()));
         let sent_by = self.column_of_senders(fleet, edit);
-        let [of_depots, of_sensors] = self.merge_columns((fleet, sent_by), &mut diff)?;
+        let [of_depots, of_sensors] = self.merge_columns((fleet, sent_by), edit, &mut diff)?;
         let mut merge = Merge { catalog: self, fleet, edit, diff, refusals: Vec::new() };
         let hubs = merge.hubs();
         let depots = merge.depots(&hubs, &of_depots, now);

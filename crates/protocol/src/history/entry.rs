@@ -252,7 +252,11 @@ impl Act {
 
     /// The earliest rules that are sure to make the same of it as this release's, if it were made now.
     pub fn edition(&self, catalog: &Catalog) -> Edition {
-        if self.rests_on_edition(catalog) { Edition::Release0_6 } else { Edition::Release0_4 }
+        match self {
+            Act::Fleet(edit) if edit.adds_a_column() => Edition::Present,
+            _ if self.rests_on_edition(catalog) => Edition::Release0_6,
+            _ => Edition::Release0_4,
+        }
     }
 
     /// Whether release 0.4.0 might make something else of it.

@@ -9,6 +9,7 @@ mod excursions;
 mod folder;
 mod late;
 mod look_back;
+mod owners;
 mod patches;
 mod purity;
 mod random;

@@ -156,15 +156,15 @@ mod tests {
     }
 
     #[test]
-    fn release_0_5_can_read_a_renamed_column_and_no_mapping_that_picks() {
+    fn release_0_5_can_read_no_mapping_that_picks_and_release_0_6_no_new_column() {
         let mut state = founded();
         state.keep_way_back(WayBack::To0_5);
         let mappings = "m = { webhook = true, values = [{ path = 'v', sensor = 's', pick = '{},*' }] }".into();
-        assert_eq!(
-            change(&mut state, Change::ApplyFleet(Fleet { mappings, ..fleet("client") }.into())),
-            Outcome::MayGoBack
-        );
-        assert!(matches!(change(&mut state, Change::ApplyFleet(fleet("customer").into())), Outcome::Fleet(_)));
+        let picking = Change::ApplyFleet(Fleet { mappings, ..fleet("client") }.into());
+        assert_eq!(change(&mut state, picking.clone()), Outcome::MayGoBack);
+        state.keep_way_back(WayBack::To0_6);
+        assert_eq!(change(&mut state, Change::ApplyFleet(fleet("customer").into())), Outcome::MayGoBack);
+        assert!(matches!(change(&mut state, picking), Outcome::Fleet(_)));
     }
 
     /// How far a depot's copies need no signature, after an upgrade at time zero, reports at these times, and then these words from it.

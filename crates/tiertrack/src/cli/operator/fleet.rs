@@ -298,5 +298,8 @@ fn describe(diff: &FleetDiff) -> String {
         ("- retire sensors", &diff.sensors_retired),
     ];
     let line = |(what, names): (&str, &Vec<String>)| format!("{what}: {}\n", up_to(NAMES_SHOWN, names));
-    kinds.into_iter().filter(|(_, names)| !names.is_empty()).map(line).collect()
+    let reach = "  A new column describes each sensor back to its last relabel or move, and further only where it copies a text that the sensor had.\n  \
+                 If a sensor changes hands, relabel it before you add a column of owners.\n";
+    let reach = (!diff.columns_added.is_empty()).then(|| reach.to_owned());
+    kinds.into_iter().filter(|(_, names)| !names.is_empty()).map(line).chain(reach).collect()
 }

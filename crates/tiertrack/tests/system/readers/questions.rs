@@ -227,15 +227,15 @@ fn a_late_reading_that_follows_a_relabel_does_not_break_the_run_that_it_falls_in
 }
 
 #[test]
-fn a_column_that_is_added_or_renamed_also_describes_what_a_sensor_read_before_a_move() {
-    for (column, text) in [("", ""), (",client", ",acme")] {
+fn a_renamed_column_describes_what_a_sensor_read_before_a_move_and_a_new_one_does_not() {
+    for (column, text, rows) in [("", "", "customer,most\n,25\n"), (",client", ",acme", "customer,most\nacme,25\n")] {
         let mut past = Past::new(&format!("sensor,depot{column} s,d0{text}"));
         past.upload("s", hour(1), steady(0..1, 25));
         past.apply(hour(2), &format!("sensor,depot{column} s,d1{text}"));
         past.apply(hour(3), "sensor,depot,customer s,d1,acme");
         past.archive_to(hour(4));
         let sql = "SELECT customer, max(value) AS most FROM readings GROUP BY customer";
-        assert_eq!(past.run(&["ask", sql], &(hour(0)..hour(4))).0, "customer,most\nacme,25\n");
+        assert_eq!(past.run(&["ask", sql], &(hour(0)..hour(4))).0, rows);
     }
 }
 
