@@ -111,6 +111,8 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Stamps in the log](stamps-in-the-log.md)
 - [The inbox is a branch](the-inbox-is-a-branch.md)
 - [Messages in the simulator](messages-in-the-simulator.md)
+- [No timer decides a message's fate](no-timer-decides-a-fate.md)
+- [Packet ids that go round](packet-ids-that-go-round.md)
 - [Twins](twins.md)
 - [Twins are counted](twins-are-counted.md)
 - [Depots sign what hubs keep](signed-copies.md)

@@ -54,6 +54,8 @@ pub struct Receipt {
     pub pending_items: Vec<usize>,
     /// The indexes of those that an id has shown to be repeats.
     pub repeats: Vec<usize>,
+    /// The indexes of those among the rejected that [raise no alarm](Depot::is_expected).
+    pub expected: Vec<usize>,
 }
 
 impl Receipt {
@@ -65,6 +67,7 @@ impl Receipt {
         self.duplicate += part.duplicate;
         self.pending += part.pending;
         self.rejected.extend(part.rejected.into_iter().map(|(index, why)| (from + index, why)));
+        self.expected.extend(part.expected.into_iter().map(|index| from + index));
         self.pending_items.extend(part.pending_items.into_iter().map(|index| from + index));
     }
 }
@@ -110,7 +113,12 @@ impl<L: Log> Depot<L> {
         if self.is_retired() { Err(IntakeError::Retired) } else { self.check_can_settle() }
     }
 
-    pub(super) fn is_retired(&self) -> bool {
+    /// A retired depot still takes what its broker has queued, since the publishers have been told that it is safe.
+    pub fn check_ready_for(&self, origin: Origin) -> Result<(), IntakeError> {
+        if origin == Origin::Broker { self.check_can_log() } else { self.check_ready() }
+    }
+
+    pub fn is_retired(&self) -> bool {
         self.config().is_some_and(|config| config.is_retired())
     }
 
@@ -119,6 +127,10 @@ impl<L: Log> Depot<L> {
         if self.is_retired() && self.session.is_none() {
             return Err(IntakeError::Retired);
         }
+        self.check_can_log()
+    }
+
+    pub(super) fn check_can_log(&self) -> Result<(), IntakeError> {
         match (self.is_admitted(), self.clock.is_set()) {
             (false, _) => Err(IntakeError::NotAdmitted),
             (_, false) => Err(IntakeError::ClockNotSet),
@@ -334,7 +346,12 @@ impl<L: Log> Depot<L> {
                 Verdict::Duplicate => receipt.duplicate += 1,
                 Verdict::Pending => receipt.pending_items.push(index),
                 Verdict::Rejected(reason, why) => {
+                    let stamp = stamps.get(index).and_then(Option::as_ref).map(|it| it.stamp);
                     match &items[index] {
+                        Ok(incoming) if self.is_expected((origin, reason), incoming.sensor, stamp) => {
+                            self.rejections.count(self.clock.at(now), reason, incoming.sensor);
+                            receipt.expected.push(index);
+                        }
                         Ok(incoming) => self.note_rejected(now, (reason, &why), *incoming),
                         Err(malformed) => self.note_malformed(now, malformed.clone()),
                     }

@@ -10,7 +10,7 @@ use std::io;
 use foldhash::{HashMap, HashMapExt};
 use tiertrack_protocol::rejections::{Reason, TOO_WIDE};
 use tiertrack_protocol::{END_OF_TIME, Now, YEAR_2000};
-use tiertrack_query::{Doubt, Found, Gap, Log, MAX_VALUE, Millis, Reading, Record, SensorNo, Stamp, Time, gap_in};
+use tiertrack_query::{Age, Doubt, Found, Gap, Log, MAX_VALUE, Millis, Reading, Record, SensorNo, Stamp, Time, gap_in};
 
 use super::intake::{EARLY, Incoming, IntakeError, decimal};
 use super::spread::Spread;
@@ -167,7 +167,7 @@ impl<'a, L: Log> Judge<'a, L> {
         let may_have_crossed = reach > 0
             && !(self.origin.waives(Doubt::Move) || self.origin == Origin::Checked)
             && self.depot.may_repeat_across_move(incoming, across);
-        let placed = self.number(incoming, number, stamping.and_then(|it| it.stamp.age().waited_from()));
+        let placed = self.number(incoming, number, stamping.map_or(Age::Fresh, |it| it.stamp.age()));
         let placed = placed.map(|(no, doubt)| (no, doubt.or(may_have_crossed.then_some(Doubt::Move))));
         let is_kept =
             || numbers.iter().any(|&no| self.depot.pending.within(no, time..=time).any(|it| it.value == value));
@@ -208,7 +208,7 @@ impl<'a, L: Log> Judge<'a, L> {
         &self,
         incoming: Incoming,
         own: Option<SensorNo>,
-        waited_from: Option<Time>,
+        age: Age,
     ) -> Result<(SensorNo, Option<Doubt>), Verdict> {
         if let Some(own) = own.filter(|_| self.origin == Origin::Checked) {
             return Ok((own, None));
@@ -225,7 +225,8 @@ impl<'a, L: Log> Judge<'a, L> {
                 let number = number.or(last.filter(|_| own.is_some() || self.origin == Origin::Rescued));
                 let is_over = |no| was_retired(no) && self.origin != Origin::Accepted;
                 // A broker may have queued it before its sensor was retired, and its publisher cannot be told.
-                let was_working = |&no: &SensorNo| self.depot.worked_to(no) >= Some(incoming.time) && !has_left(no);
+                let earliest = if let Age::Since(from) = age { from } else { incoming.time };
+                let was_working = |&no: &SensorNo| self.depot.worked_to(no) >= Some(earliest) && !has_left(no);
                 number
                     .or_else(|| last.filter(|_| self.origin == Origin::Broker).filter(was_working))
                     .map(|no| (no, is_over(no).then_some(Doubt::Retired)))
@@ -240,7 +241,9 @@ impl<'a, L: Log> Judge<'a, L> {
             }
             // The log may have yet to hear of the last number.
             Place::Pending(last, doubt) => Ok((own.unwrap_or(last), Some(doubt))),
-            Place::Gone(_) if self.origin == Origin::Broker && self.depot.may_predate_move(incoming, waited_from) => {
+            Place::Gone(_)
+                if self.origin == Origin::Broker && self.depot.may_predate_move(incoming, age.waited_from()) =>
+            {
                 Ok((numbering.all_of_name(incoming.sensor).last().copied().unwrap_or(0), Some(Doubt::Left)))
             }
             Place::Gone(depot) => {

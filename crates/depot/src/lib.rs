@@ -216,7 +216,7 @@ pub struct Depot<L> {
     answering: Answering,
     releasing: Releasing,
     /// The link on which it was last told that it is retired, and the restore id of the roots that said so.
-    farewell: Option<(tiertrack_protocol::Conn, u64)>,
+    farewell: Option<retirement::Farewell>,
     note_mail: local::NoteMail,
     revival: revival::Revival,
     /// The roots' last word on claims, with the id of the message that it answers, until intake takes it.

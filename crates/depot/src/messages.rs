@@ -9,6 +9,7 @@ use tiertrack_protocol::{Conn, Event, Horizon, Now, validate};
 use tiertrack_query::Log;
 
 use super::Depot;
+use super::retirement::Farewell;
 use super::standing::Standing;
 use super::supply::Purpose;
 
@@ -88,7 +89,8 @@ impl<L: Log> Depot<L> {
             }
             HubToDepot::Retired(cursor, warrant) => {
                 self.note_edition(warrant.as_deref());
-                self.farewell = Some((conn, warrant.map_or(self.restore_id(), |it| it.terms.restore_id)));
+                let restore_id = warrant.map_or(self.restore_id(), |it| it.terms.restore_id);
+                self.farewell = Some(Farewell { conn, restore_id, covered_to: cursor.time });
                 self.retire(now, conn, *cursor)?
             }
             HubToDepot::Warrant(_) => {}

@@ -1,22 +1,24 @@
 //! Remembers what the depot has refused, in bounded memory. A restart forgets all but the reasons.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_protocol::Now;
-use tiertrack_query::{Log, Millis, Time};
+use tiertrack_query::{Log, Millis, SensorNo, Stamp, Time};
 
 use tiertrack_protocol::rejections::{
     LONGEST_TEXT, MOST_NAMES, MOST_SAMPLES, NameTally, Reason, ReasonTally, Reasons, RejectedSample, Rejections,
 };
 use tiertrack_protocol::timing::REJECTION_CURRENT;
 
-use crate::Depot;
+use crate::{Depot, Origin};
 
 #[derive(Default)]
 pub(super) struct RejectionLog {
     entries: BTreeMap<Reason, Entry>,
     unknown_sensors: Vec<NameTally>,
     unused_fields: Vec<NameTally>,
+    /// The last numbers of the sensors that have left, and that a broker has since been rejected for.
+    departed: BTreeSet<SensorNo>,
 }
 
 struct Entry {
@@ -39,6 +41,18 @@ impl<L: Log> Depot<L> {
             .and_then(|no| self.numbering.layout.sensors[usize::from(no)].profile().longest_wait());
         self.rejections.note(self.clock.at(now), reason, period, why, || what.to_owned());
     }
+
+    /// Whether a rejection is no news. A shared broker sends a moved sensor's messages for good, and a device a field that has been retired.
+    /// So of those that are proved to be from after a departure, only the first raises an alarm. Call once for each.
+    pub(crate) fn is_expected(&mut self, why: (Origin, Reason), name: &str, stamp: Option<Stamp>) -> bool {
+        let (Some(&last), (Origin::Broker, Reason::RetiredSensor)) = (self.numbering.all_of_name(name).last(), why)
+        else {
+            return false;
+        };
+        let may_be_earlier = |from| !self.has_left(last) && Some(from) <= self.worked_to(last);
+        !stamp.and_then(|it| it.age().waited_from()).is_some_and(may_be_earlier)
+            && !self.rejections.departed.insert(last)
+    }
 }
 
 impl RejectionLog {
@@ -59,6 +73,12 @@ impl RejectionLog {
         if tally.samples.len() < MOST_SAMPLES {
             tally.samples.push(RejectedSample { at, what: excerpt(&what()).into(), why: excerpt(why).into() });
         }
+    }
+
+    /// One more of a sensor that has been noted already.
+    pub fn count(&mut self, at: Time, reason: Reason, name: &str) {
+        self.entries.entry(reason).and_modify(|it| it.tally.count += 1);
+        self.note_unknown_sensor(at, name);
     }
 
     pub fn note_unknown_sensor(&mut self, at: Time, name: &str) {

@@ -1,5 +1,5 @@
 //! A depot that has been retired gets no more configs, so it would never hear that a token was revoked. It therefore
-//! gives up all of them, and takes no more readings. Its log stays as it is, and what counts of it is still archived.
+//! gives up all of them, and takes no more readings but its broker's queue. Its log stays as it is, and what counts of it is still archived.
 //! It says how far its readings go. If that is past its last report, the root has it welcomed again until it has reported them.
 //!
 //! Only the root's word that it was *retired* does this. Roots that were restored from an old backup may not know a depot
@@ -9,12 +9,20 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Log, Sensor, SensorNo};
+use tiertrack_query::{Log, Sensor, SensorNo, Time};
 
 use super::Depot;
 use tiertrack_protocol::message::{DepotToHub, Need};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Conn, Cursor, DepotConfig, Now};
+
+/// The last word that the depot is retired.
+#[derive(Clone, Copy)]
+pub(super) struct Farewell {
+    pub conn: Conn,
+    pub restore_id: u64,
+    pub covered_to: Time,
+}
 
 impl<L: Log> Depot<L> {
     pub(super) fn retire(&mut self, now: Now, conn: Conn, cursor: Cursor) -> io::Result<()> {
@@ -36,7 +44,8 @@ impl<L: Log> Depot<L> {
         }
         if let Some(last) = self.log.tip().last_reading_logged_at().filter(|&last| last > self.confirmed) {
             // What an old image or a clone holds would count after the cursor, whenever it was logged.
-            let is_trimmed = self.log.gaps().iter().any(|gap| last <= gap.to);
+            // After a rebase the last reading may be in a gap, while those of its own branch have yet to be offered.
+            let is_trimmed = !self.standing.is_offering() && self.log.gaps().iter().any(|gap| last <= gap.to);
             let time = if has_place || is_trimmed { last } else { last.max(cursor.time + 1) };
             self.parents.send(mono, conn, DepotToHub::LoggedTo(time), &mut self.out);
         }
@@ -52,6 +61,15 @@ impl<L: Log> Depot<L> {
         // It holds for this run even if the disk is full, and the next run is told again.
         self.note.iter_mut().for_each(|note| note.config = config.clone());
         saved
+    }
+
+    /// Call when it has logged readings at this time. If it has been told to go, nobody would ask for them.
+    pub(super) fn tell_if_retired(&mut self, mono: Mono, logged_at: Time) {
+        // A hub that lets it go does not end its session.
+        let is_let_go = |it: &Farewell| self.is_retired() && self.parents.has(it.conn);
+        if let Some(Farewell { conn, covered_to, .. }) = self.farewell.filter(is_let_go) {
+            self.parents.send(mono, conn, DepotToHub::LoggedTo(logged_at.max(covered_to + 1)), &mut self.out);
+        }
     }
 
     /// Only the disk that the cursor was made from knows which readings counted.

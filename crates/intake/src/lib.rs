@@ -88,7 +88,7 @@ impl Intake {
     pub fn tend<L: Log>(&mut self, depot: &mut Depot<L>, now: Now) {
         let digest = depot.config().map(|config| config.digest);
         if let Some(layout) = depot.layout().filter(|_| digest != self.vocabulary.0) {
-            self.vocabulary = (digest, Vocabulary::new(layout).into());
+            self.vocabulary = (digest, Vocabulary { is_closed: depot.is_retired(), ..Vocabulary::new(layout) }.into());
             self.holders.take_up(depot.restore_id(), &layout.history.claims);
         }
         self.sharing.tend(depot, now, &self.vocabulary.1, &mut self.holders);
@@ -112,7 +112,7 @@ impl Intake {
     /// Returns once all is on disk, so that it may be acknowledged. After an error it may be brought again.
     pub fn take<L: Log>(&mut self, depot: &mut Depot<L>, now: Now, delivery: &Delivery) -> Result<Taken, IntakeError> {
         self.tend(depot, now);
-        depot.check_ready()?;
+        depot.check_ready_for(delivery.origin)?;
         self.leftovers.move_to_log(depot, now)?;
         let (batch, vocabulary) = (&delivery.batch, self.vocabulary.1.clone());
         if delivery.is_older_than(&vocabulary) {
@@ -179,8 +179,8 @@ fn log_all_but<L: Log>(
     let undated = items.iter().zip(&sent).filter(|it| it.1.dating == parse::Dating::OnArrival);
     let last: Option<Time> = undated.filter_map(|it| it.0.as_ref().ok().map(|reading| reading.time)).max();
     if let Some(indexes) = indexes {
-        let Receipt { rest_from, rejected, pending_items, repeats, .. } = &mut receipt;
-        let all = rest_from.iter_mut().chain(pending_items).chain(repeats);
+        let Receipt { rest_from, rejected, pending_items, repeats, expected, .. } = &mut receipt;
+        let all = rest_from.iter_mut().chain(pending_items).chain(repeats).chain(expected);
         all.chain(rejected.iter_mut().map(|it| &mut it.0)).for_each(|index| *index = indexes[*index]);
         for (index, reading, why) in batch.tagged().filter_map(|(at, it, _)| Some((at, it, refused.get(&at)?))) {
             depot.note_rejection(now, Reason::TwoMeasurements, why, reading.sensor);

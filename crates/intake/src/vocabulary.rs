@@ -29,6 +29,8 @@ pub struct Vocabulary {
     /// The filters of its former mappings, oldest first, each with the version that replaced those.
     pub former_filters: Vec<(Version, Vec<String>)>,
     pub known_lines: KnownLines,
+    /// The depot itself has been retired.
+    pub is_closed: bool,
 }
 
 impl Vocabulary {
@@ -68,6 +70,7 @@ impl Vocabulary {
             mappings,
             former_filters: Vec::new(),
             known_lines: KnownLines::default(),
+            is_closed: false,
         }
     }
 

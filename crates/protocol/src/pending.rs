@@ -79,7 +79,9 @@ impl Wait {
             Wait::MovedHere => "may have counted at a depot that the sensor has come from",
             Wait::MovedAway => "to be passed on to the sensor's new depot",
             Wait::Retired => "dated after the sensor was retired",
-            Wait::Suspect => "came under a revoked key, or from a depot that the sensor had long left",
+            Wait::Suspect => {
+                "came under a revoked key, or from a depot that the sensor had long left, where it may be a twin"
+            }
             Wait::Twin => "has no time, and may be the same message as an equal one that has counted",
             Wait::Clock => "ahead of a clock that has yet to be confirmed",
             Wait::Judging => "about to be judged",

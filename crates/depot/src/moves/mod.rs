@@ -17,7 +17,6 @@ use std::ops::RangeInclusive;
 
 use tiertrack_protocol::Now;
 use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::timing::TAKEN_AFTER_RELEASE;
 use tiertrack_query::{Departure, Doubt, Log, Reading, SensorNo, Stay, Time};
 
 pub(super) use self::answering::Answering;
@@ -71,10 +70,10 @@ impl<L: Log> Depot<L> {
         }
     }
 
-    /// Whether a message without a time may have waited since before its sensor left, and its new depot would still believe that.
-    pub(crate) fn may_predate_move(&self, Incoming { sensor, time, .. }: Incoming, waited_from: Option<Time>) -> bool {
+    /// Whether a message without a time may have waited since before its sensor left.
+    pub(crate) fn may_predate_move(&self, Incoming { sensor, .. }: Incoming, waited_from: Option<Time>) -> bool {
         let left = self.latest_stay(sensor).and_then(|it| it.left.as_ref()).zip(waited_from);
-        left.is_some_and(|(left, from)| from <= left.moved_at && time <= left.moved_at + TAKEN_AFTER_RELEASE)
+        left.is_some_and(|(left, from)| from <= left.moved_at)
     }
 
     /// The stay that this time falls in, with its numbers, if a move began or ended it and it has not been released.

@@ -93,7 +93,7 @@ impl<L: Log> Depot<L> {
     pub fn take(&mut self, now: Now, sending: Sending) -> Result<Receipt, IntakeError> {
         let Sending { origin, items, sent, key, too_wide, is_history } = sending;
         self.follow_cuts(now);
-        self.check_ready()?;
+        self.check_ready_for(origin)?;
         let (mut stamps, mut new_key) = (Vec::new(), None);
         if key.is_some() || !sent.is_empty() {
             self.search_for_sent(now, (items, sent), key)?;
@@ -121,6 +121,7 @@ impl<L: Log> Depot<L> {
             }
             self.sealed = self.sealed.max(whole.logged_at.unwrap_or(-1));
         }
+        whole.logged_at.into_iter().for_each(|time| self.tell_if_retired(now.mono, time));
         whole.repeats.extend((0..stamps.len()).filter(|&no| stamps[no].is_some_and(|it| it.is_repeat)));
         Ok(whole)
     }
@@ -220,7 +221,7 @@ impl<L: Log> Depot<L> {
     pub fn log_stamps(&mut self, now: Now, stamps: &[Stamp]) -> Result<(), IntakeError> {
         for some in stamps.chunks(STAMPS_IN_A_BATCH) {
             self.follow_cuts(now);
-            self.check_ready()?;
+            self.check_can_log()?;
             self.log_records(now, some.iter().copied().map(Record::Stamp).collect())?;
         }
         Ok(())

@@ -5,7 +5,10 @@
 
 pub mod backlog;
 pub mod copies;
+mod course;
 pub(crate) mod former;
+mod queue_end;
+mod recent_ids;
 pub(crate) mod redeliveries;
 mod saving;
 
@@ -16,10 +19,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tiertrack_depot::{Origin, Receipt, TooWide};
 use tiertrack_mapping::{Route, includes, joined};
-use tiertrack_query::{MAX_BATCH, Time};
+use tiertrack_query::{MAX_BATCH, Time, Version};
 
 use self::copies::Filters;
+pub use self::course::Parting;
 use self::former::Former;
+use self::queue_end::QueueEnd;
 use self::redeliveries::Redeliveries;
 use crate::delivery::{Ids, Message};
 use crate::parse::{self, BadBody, Batch, Dating, Published};
@@ -66,8 +71,13 @@ pub struct Group {
     troubles: Vec<Option<String>>,
     /// The topics of those without times that may be copies.
     pub copied: BTreeSet<String>,
-    /// One states a time before the last move away from here, so the broker's queue may go on.
-    pub has_old_readings: bool,
+}
+
+impl Group {
+    /// The place of the message that an item of the delivery came in.
+    pub fn source_of(&self, index: usize) -> usize {
+        self.sources[self.delivery.messages.partition_point(|it| it.items.end <= index)]
+    }
 }
 
 /// Files that are to be replaced, by name. It may be done on another thread.
@@ -82,18 +92,23 @@ pub struct Listener {
     has_all_topics: bool,
     former: Former,
     pub redeliveries: Redeliveries,
+    queue_end: QueueEnd,
+    /// See [`Vocabulary::last_move`].
+    last_move: Version,
 }
 
 impl Listener {
     /// Call after [`crate::Intake::open`].
     pub fn open(files: &dyn Files, filters: Vec<String>, own_topic: Option<String>) -> io::Result<Listener> {
         let (former, redeliveries) = (Former::open(files)?, Redeliveries::open(files)?);
-        Ok(Listener { filters, own_topic, has_all_topics: false, former, redeliveries })
+        let queue_end = QueueEnd::new(0);
+        Ok(Listener { filters, own_topic, has_all_topics: false, former, redeliveries, queue_end, last_move: 0 })
     }
 
     /// Catches up with the depot's config.
     pub fn follow(&mut self, vocabulary: &Arc<Vocabulary>, now: Time) {
         self.former.follow(vocabulary, &self.filters, now);
+        self.last_move = vocabulary.last_move;
         let last_move = vocabulary.mappings.may_date_on_arrival().then_some(vocabulary.last_moved_at);
         self.redeliveries.saving.follow_moves(last_move);
     }
@@ -106,13 +121,9 @@ impl Listener {
         }
     }
 
-    /// Says whether the broker may still have messages that it kept while the depot was away.
-    pub fn set_queue(&mut self, may_have_queue: bool) {
-        self.former.set_queue(may_have_queue);
-    }
-
     /// Call for each message in turn, with the filters that brought it. Returns `None` for a copy of an earlier one.
     pub fn came(&mut self, message: Publication, filters: Filters, now: Time) -> Option<Received> {
+        self.queue_end.note_busy(now);
         let ids = self.redeliveries.came(&message, filters, now)?;
         Some(Received { message, trouble: None, ids })
     }
@@ -184,16 +195,18 @@ impl Listener {
         let copied = doubted.map(|it| parse::excerpt(&all[*it.1].message.topic)).collect();
         let stated = batch.readings().filter(|it| !batch.is_undated(it.0)).map(|it| it.1.time);
         let earliest = stated.chain(messages.iter().filter_map(|it| Some(it.passed_over.times?.0))).min();
-        let has_old_readings = earliest.is_some_and(|time| Some(&time) <= vocabulary.moved_at.values().max());
+        if earliest.is_some_and(|time| Some(&time) <= vocabulary.moved_at.values().max()) {
+            self.queue_end.note_old_reading(now, self.last_move);
+        }
         let (origin, too_wide, read_with) = (Origin::Broker, TooWide::LoggedInParts, Some(vocabulary.numbers));
         let delivery = Delivery { batch, origin, too_wide, is_history: false, messages, malformed, read_with }.into();
-        Group { delivery, sources, troubles, copied, has_old_readings }
+        Group { delivery, sources, troubles, copied }
     }
 
     /// Once a group has been logged: why each of its messages is unusable, if it is. Also those of them that may have been lost as repeats.
     pub fn troubles(&self, all: &[Received], group: Group, receipt: Receipt) -> (Vec<Option<String>>, Vec<usize>) {
-        let (Group { delivery, sources, mut troubles, .. }, mut doubted) = (group, Vec::new());
-        let source_of = |index| sources[delivery.messages.partition_point(|it| it.items.end <= index)];
+        let (mut troubles, mut doubted) = (group.troubles.clone(), Vec::new());
+        let (delivery, source_of) = (&group.delivery, |index| group.source_of(index));
         for &index in receipt.repeats.iter().filter(|_| self.redeliveries.reuses_ids()) {
             let (source, dating) = (source_of(index), delivery.batch.dating(index));
             // A changed value is known by its time too, unless it is not even marked.
@@ -205,7 +218,9 @@ impl Listener {
                 doubted.push(source);
             }
         }
-        receipt.rejected.into_iter().for_each(|(index, why)| _ = troubles[source_of(index)].get_or_insert(why));
+        let expected = HashSet::<_>::from_iter(receipt.expected);
+        let rejected = receipt.rejected.into_iter().filter(|it| !expected.contains(&it.0));
+        rejected.for_each(|(index, why)| _ = troubles[source_of(index)].get_or_insert(why));
         (troubles, doubted)
     }
 
@@ -247,6 +262,6 @@ impl Listener {
     }
 
     fn parse(&self, message: &Publication, vocabulary: &Vocabulary, now: Time) -> Result<Batch, BadBody> {
-        self.published(message).read(now, vocabulary, &|name, time| self.former.is_meant(name, time.unwrap_or(now)))
+        self.published(message).read(now, vocabulary, &|name, _| vocabulary.is_sensor(name))
     }
 }

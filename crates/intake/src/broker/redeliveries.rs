@@ -16,6 +16,7 @@ use tiertrack_query::{Age, MessageId, Time};
 use super::Publication;
 use super::backlog::Backlog;
 use super::copies::{Filters, Originals, Unnamed};
+use super::recent_ids::{MOST_IN_DOUBT, RecentIds};
 use super::saving::Saving;
 use crate::Files;
 use crate::delivery::Ids;
@@ -37,6 +38,9 @@ pub struct Saved {
     pub backlog: Backlog,
     /// The broker has been seen not to go round all the ids.
     pub reuses_ids: bool,
+    /// It follows the rest in the file, where an earlier release left none.
+    #[serde(skip)]
+    pub recent: RecentIds,
 }
 
 impl Saved {
@@ -48,8 +52,20 @@ impl Saved {
         }
     }
 
+    fn settle_to(&mut self, time: Time) {
+        self.settled_to = self.settled_to.max(time);
+        self.ids_settled_to.retain(|_, time| *time > self.settled_to);
+        self.verdicts.retain(|_, it| it.1 > self.settled_to);
+        self.recent.forget_to(self.settled_to);
+    }
+
+    fn from_bytes(file: &[u8]) -> Option<Saved> {
+        let (saved, rest) = postcard::take_from_bytes(checked(file)?).ok()?;
+        Some(Saved { recent: postcard::from_bytes(rest).unwrap_or_default(), ..saved })
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
-        let bytes = postcard::to_stdvec(self).expect("integers always serialise");
+        let bytes = postcard::to_stdvec(&(self, &self.recent)).expect("integers always serialise");
         [&crc32fast::hash(&bytes).to_le_bytes(), &bytes[..]].concat()
     }
 }
@@ -64,6 +80,7 @@ pub fn checked(file: &[u8]) -> Option<&[u8]> {
 struct Round {
     /// When the last came.
     at: Time,
+    count: usize,
     /// Their packet ids, unless a new message has come on this connection. A broker sends all its repeats before that.
     repeats: Vec<u16>,
     follows_all_repeats: bool,
@@ -81,6 +98,8 @@ struct Connection {
     /// What has yet to be acknowledged, and what has been, with the number of the ping that follows that.
     round: Option<Round>,
     unsettled: VecDeque<(u64, Round)>,
+    /// How many messages all those have.
+    in_doubt: usize,
     wants_ping: bool,
     /// How many new messages have had each packet id and checksum, in an older half and a newer.
     counts: [HashMap<(u16, u32), u16>; 2],
@@ -98,13 +117,11 @@ pub struct Redeliveries {
     is_outdated: bool,
     has_aged: bool,
     pub(super) saving: Saving,
-    /// It pings once that would show it to have caught up past this.
-    wanted_past: Time,
 }
 
 impl Redeliveries {
     pub fn open(files: &dyn Files) -> io::Result<Redeliveries> {
-        let saved = files.read(FILE)?.and_then(|file| postcard::from_bytes::<Saved>(checked(&file)?).ok());
+        let saved = files.read(FILE)?.and_then(|file| Saved::from_bytes(&file));
         let (is_in_use, saved) = (saved.is_some(), saved.unwrap_or_default());
         let earliest = saved.ids_settled_to.values().fold(saved.settled_to, |a, &b| a.max(b)) + 1;
         let saving = Saving::new(saved.backlog.caught_up_to());
@@ -125,9 +142,9 @@ impl Redeliveries {
         self.saved.backlog.caught_up_to()
     }
 
-    /// Has that pass this time as soon as it can.
-    pub fn catch_up_past(&mut self, time: Time) {
-        self.wanted_past = time;
+    /// Only a message without a time needs its packet id to be known by.
+    pub fn has_most_in_doubt(&self) -> bool {
+        self.saving.matters() && self.connection.in_doubt >= MOST_IN_DOUBT
     }
 
     pub fn reuses_ids(&self) -> bool {
@@ -168,6 +185,7 @@ impl Redeliveries {
         }
         let round = connection.round.get_or_insert_default();
         (round.at, round.follows_all_repeats) = (at, connection.last_id.is_some());
+        (round.count, connection.in_doubt) = (round.count + 1, connection.in_doubt + 1);
         round.repeats.extend((!round.follows_all_repeats).then_some(id));
 
         let own = saved.ids_settled_to.get(&id).filter(|_| is_marked);
@@ -176,6 +194,9 @@ impl Redeliveries {
         let judge = || saved.is_copy(message, filters, times(age));
         let verdict = known.map(|it| it.2).or_else(|| filters.may_overlap().then(judge));
         saved.verdicts.extend(verdict.map(|is_copy| (id, (checksum, at, is_copy))));
+        if self.saving.matters() {
+            self.saved.recent.came(id, is_marked, at);
+        }
         self.has_unsaved_verdicts |= verdict.is_some();
         self.is_outdated |= self.saved.reuses_ids;
         self.earliest = at;
@@ -190,20 +211,22 @@ impl Redeliveries {
         (self.is_in_use, self.connection.wants_ping) = (true, true);
     }
 
-    /// Call when all that have come are acknowledged, which must be before the next ping. Call [often](super::backlog::FREE_EVERY), though none has.
     pub fn acknowledged(&mut self, now: Time) {
         self.saved.backlog.note_free(now);
         if let Some(round) = self.connection.round.take() {
             self.earliest = round.at + 1;
             self.connection.unsettled.push_back((self.connection.pings_sent + 1, round));
+            self.saved.recent.outrun_to().into_iter().for_each(|time| self.saved.settle_to(time));
         }
     }
 
-    pub fn wants_ping(&self, now: Time) -> bool {
-        let Connection { wants_ping, unsettled, pings_sent, pings_answered, .. } = &self.connection;
+    /// It also pings once that would show it to have caught up past any of the `awaited` times.
+    pub fn wants_ping(&self, now: Time, awaited: impl Iterator<Item = Time>) -> bool {
+        let Connection { wants_ping, unsettled, in_doubt, pings_sent, pings_answered, .. } = &self.connection;
         let fresh_past = self.saved.backlog.fresh_past().filter(|_| self.saving.matters());
-        let mut wanted = self.saving.targets().chain(fresh_past).chain([self.wanted_past]);
-        *wants_ping && unsettled.back().is_some_and(|it| it.0 > *pings_sent)
+        let mut wanted = self.saving.targets().chain(fresh_past).chain(awaited).chain([0]);
+        let has_many = self.saving.matters() && *in_doubt >= MOST_IN_DOUBT / 16;
+        (*wants_ping || has_many) && unsettled.back().is_some_and(|it| it.0 > *pings_sent)
             || pings_answered == pings_sent && wanted.any(|it| self.saved.backlog.wants_ping(now, it))
     }
 
@@ -221,11 +244,11 @@ impl Redeliveries {
             for id in round.repeats {
                 saved.ids_settled_to.entry(id).and_modify(|it| *it = round.at.max(*it)).or_insert(round.at);
             }
-            saved.settled_to = if round.follows_all_repeats { round.at } else { saved.settled_to };
+            saved.settled_to = saved.settled_to.max(if round.follows_all_repeats { round.at } else { 0 });
+            connection.in_doubt -= round.count;
             self.is_outdated = true;
         }
-        saved.ids_settled_to.retain(|_, time| *time > saved.settled_to);
-        saved.verdicts.retain(|_, it| it.1 > saved.settled_to);
+        saved.settle_to(saved.settled_to);
     }
 
     /// See [`Originals::age`].
@@ -243,6 +266,7 @@ impl Redeliveries {
     /// What is settled matters at once only if the broker uses ids again at once. Another takes thousands of messages to come round.
     pub fn needs_tidying(&self) -> bool {
         self.is_in_use && self.is_outdated && (self.saved.reuses_ids || self.has_aged)
+            || self.saved.recent.is_due()
             || self.saving.is_due(self.caught_up_to())
     }
 
@@ -253,6 +277,7 @@ impl Redeliveries {
     /// A failure to tidy is put right by the next save.
     pub fn note_save(&mut self, has_worked: bool) {
         (self.is_outdated, self.has_aged) = (false, false);
+        self.saved.recent.note_saved();
         self.saving.note_saved(self.caught_up_to());
         self.has_unsaved_verdicts &= !has_worked;
     }
@@ -323,7 +348,7 @@ mod tests {
         assert!(is_repeat(&known, pulse(7, true)));
         assert!(!is_repeat(&known, pulse(7, false)));
         assert!(!is_repeat(&known, Publication { payload: "0".into(), ..pulse(7, true) }));
-        assert!(known.wants_ping(1000));
+        assert!(known.wants_ping(1000, std::iter::empty()));
         settle(&mut known);
         assert!(!is_repeat(&known, pulse(7, true)));
     }
@@ -354,6 +379,50 @@ mod tests {
         let mut known = after_a_restart(&known);
         let again = stamp(&mut known, pulse(7, true));
         assert!(again.is_of_same(&second) && !again.is_of_same(&first) && known.reuses_ids());
+    }
+
+    /// A broker with no window has 200,000 equal messages, and answers no ping. Each connection is dropped after so many, unless the depot
+    /// has ended it, and the last so many acknowledgements are lost with it.
+    #[test]
+    fn a_queue_in_which_the_ids_go_round_counts_once_through_drops_and_crashes() {
+        for (life, lost, crashes) in [(70_000, 0, false), (70_000, 9000, false), (12_001, 300, true), (5000, 1, true)] {
+            let (mut known, files, mut logged) = (Redeliveries::default(), MemoryFiles::default(), HashMap::new());
+            let (mut first, mut now, mut count) = (0, 0, 0);
+            while first < 200_000 {
+                known = if crashes { Redeliveries::open(&files).unwrap() } else { known };
+                known.saving.follow_moves(Some(0));
+                known.connected(true, now);
+                let mut next = first;
+                while next < (first + life).min(200_000 + lost) && !known.has_most_in_doubt() {
+                    let message = pulse((next % 65_535 + 1) as u16, first > 0);
+                    let id = known.came(&message, Filters::default(), now).unwrap().untimed;
+                    let (stamp, own) = (Stamp { id, ..Stamp::default() }, logged.entry(message.packet_id).or_default());
+                    let own: &mut Vec<Stamp> = own;
+                    if !own.iter().any(|it| it.is_of_same(&stamp)) {
+                        own.push(stamp);
+                        count += 1;
+                    }
+                    next += 1;
+                    if next % 200 == 0 {
+                        now += 3;
+                        known.acknowledged(now);
+                    }
+                    if known.needs_tidying() {
+                        files.replace(FILE, &known.to_bytes()).unwrap();
+                        known.note_save(true);
+                    }
+                }
+                (first, now) = (next - lost, now + 1000);
+            }
+            assert_eq!(count, 200_000 + lost, "{life} {lost}");
+        }
+    }
+
+    #[test]
+    fn a_file_of_release_0_6_is_read() {
+        let bytes = postcard::to_stdvec(&Saved { settled_to: 7, ..Saved::default() }).unwrap();
+        let file = [&crc32fast::hash(&bytes).to_le_bytes(), &bytes[..]].concat();
+        assert_eq!(Saved::from_bytes(&file).map(|it| it.settled_to), Some(7));
     }
 
     #[test]

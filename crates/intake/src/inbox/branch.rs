@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tiertrack_depot::{Depot, Incoming, KeptReading};
 use tiertrack_protocol::Now;
 use tiertrack_protocol::rejections::Reason;
-use tiertrack_query::{Layout, Log, Millis, SensorNo, Time, Version};
+use tiertrack_query::{Age, Layout, Log, MessageId, Millis, SensorNo, Time, Version};
 
 use super::entry::{Entry, Part, Spent, Value};
 use crate::delivery::Places;
@@ -140,7 +140,12 @@ impl Era<'_> {
             let is_spent = |by: &Spent| by.has(reading, place, is_undated) || by.has_as_another(reading.value, place);
             // By its own time it is this version's. One that came just before the change may be, if no earlier version has a use for it.
             let is_due = self.applied <= time || self.applied <= entry.arrival + CLOCKS_APART && !is_spent(&earlier);
-            let number = self.number(depot, Incoming { time, ..reading }).filter(|_| is_due && !is_spent(&taken));
+            let earliest = match sent[index].id {
+                MessageId::Delivery { age: Age::Since(from), .. } => from.min(time),
+                _ => time,
+            };
+            let number =
+                self.number(depot, Incoming { time: earliest, ..reading }).filter(|_| is_due && !is_spent(&taken));
             due.extend(
                 number.map(|sensor| (index, KeptReading { sensor, time, value: reading.value, sent: sent[index] })),
             );
@@ -171,7 +176,8 @@ impl Era<'_> {
         Ok(())
     }
 
-    /// The number that a linked depot would have logged it under, if that is of a stay which is new to this one.
+    /// The number that a linked depot would have logged it under, if that is of a stay which is new to this one. One without a time is
+    /// given the earliest that it can have been published at.
     fn number<L: Log>(&self, depot: &Depot<L>, Incoming { sensor: name, time, .. }: Incoming) -> Option<SensorNo> {
         let (sensors, fleet) = (&self.layout.sensors, self.vocabulary.fleet);
         let number = depot.numbers_of(name).iter().copied().rfind(|&no| sensors[usize::from(no)].added <= fleet)?;

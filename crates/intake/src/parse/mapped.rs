@@ -1,7 +1,7 @@
 //! Messages in a gateway's own shape, read by one of the fleet's mappings.
 
 use tiertrack_depot::Incoming;
-use tiertrack_mapping::{Captures, Extracted, Mapping, Site};
+use tiertrack_mapping::{Captures, Extracted, Extraction, Mapping, Site};
 use tiertrack_query::Time;
 
 use super::{BadBody, Batch, Dating, Flaw, decimal, excerpt};
@@ -9,15 +9,46 @@ use crate::vocabulary::Vocabulary;
 
 /// `is_sensor` says whether a field that need not be a sensor's is to be read, at that time or none.
 pub fn mapped(
-    (mapping, captures): (&Mapping, &Captures),
+    source: (&Mapping, &Captures),
     message: &[u8],
     now: Time,
     vocabulary: &Vocabulary,
     is_sensor: &dyn Fn(&str, Option<Time>) -> bool,
 ) -> Result<Batch, BadBody> {
+    batch_of(extract(source, message, now, vocabulary, is_sensor)?, message)
+}
+
+/// The same for a broker's message, which may have waited for any time. So it also has the values of every sensor that the depot has had.
+/// Only the depot can judge those. A device goes on sending a field that has been retired, so one that is no value is no error.
+pub(super) fn mapped_with_former(
+    source: (&Mapping, &Captures),
+    message: &[u8],
+    now: Time,
+    vocabulary: &Vocabulary,
+    is_sensor: &dyn Fn(&str, Option<Time>) -> bool,
+) -> Result<Batch, BadBody> {
+    let mut extraction = extract(source, message, now, vocabulary, is_sensor)?;
+    let is_former = |it: &mut Extracted| vocabulary.retired.contains_key(&it.sensor) && incoming(it).is_ok();
+    for former in extraction.strangers.extract_if(.., is_former) {
+        extraction.extras.remove(&former.sensor);
+        extraction.readings.push(Ok(former));
+    }
+    batch_of(extraction, message)
+}
+
+fn extract(
+    (mapping, captures): (&Mapping, &Captures),
+    message: &[u8],
+    now: Time,
+    vocabulary: &Vocabulary,
+    is_sensor: &dyn Fn(&str, Option<Time>) -> bool,
+) -> Result<Extraction, BadBody> {
     let site = Site { is_sensor, has_sensor_starting: &|start| vocabulary.has_sensor_starting(start), now };
-    let (extraction, mut batch) =
-        (mapping.extract(captures, message, site)?, Batch { is_mapped: true, ..Batch::default() });
+    Ok(mapping.extract(captures, message, site)?)
+}
+
+fn batch_of(extraction: Extraction, message: &[u8]) -> Result<Batch, BadBody> {
+    let mut batch = Batch { is_mapped: true, ..Batch::default() };
     extraction.extras.iter().for_each(|name| batch.note_extra(name));
     for reading in &extraction.readings {
         match reading {

@@ -188,11 +188,20 @@ impl Batch {
     /// Adds the items of a message that was parsed by itself.
     pub fn append(&mut self, other: &Batch) -> Result<(), BadBody> {
         other.extras.iter().for_each(|name| self.note_extra(name));
-        for (index, item) in other.iter().enumerate() {
-            self.push_as(item, other.dating(index))?;
-            self.frame_last(other.frame_of(index).and_then(NonZeroU64::new));
-            other.place_of(index).into_iter().for_each(|place| self.place_last(place));
+        if self.items.len() + other.items.len() > MAX_BATCH {
+            return Err(BadBody::TooMany);
         }
+        let (names, origins) = (self.names.len(), self.origins.len() as u32);
+        let moved = |item: Item| Item {
+            sensor: item.sensor.start + names..item.sensor.end + names,
+            origin: item.origin.map(|no| no + origins),
+            ..item
+        };
+        self.items.extend(other.items.iter().map(|item| item.clone().map(moved)));
+        self.names.push_str(&other.names);
+        self.origins.extend_from_slice(&other.origins);
+        self.flaws += other.flaws;
+        self.is_unusual |= other.is_unusual;
         Ok(())
     }
 
@@ -298,6 +307,19 @@ mod tests {
 
     pub fn items(batch: &Batch) -> Vec<Result<(&str, Time, i64), Flaw>> {
         batch.iter().map(|item| item.map(|reading| (reading.sensor, reading.time, reading.value))).collect()
+    }
+
+    #[test]
+    fn messages_that_are_joined_keep_their_devices() {
+        let mut all = Batch::default();
+        for (sensor, device) in [("freezer", "a1"), ("door", "b2"), ("freezer", "c3")] {
+            let mut own = Batch::default();
+            own.push(Ok(Incoming { sensor, time: 1, value: 2 })).unwrap();
+            own.sent_last_by(device);
+            all.append(&own).unwrap();
+        }
+        let devices = all.tagged().map(|(_, reading, origin)| (reading.sensor, origin.device().unwrap()));
+        assert_eq!(Vec::from_iter(devices), [("freezer", "a1"), ("door", "b2"), ("freezer", "c3")]);
     }
 
     const NEARLY_VALID: &str =

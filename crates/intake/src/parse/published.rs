@@ -5,7 +5,8 @@ use std::borrow::Cow;
 use tiertrack_mapping::{Route, includes};
 use tiertrack_query::Time;
 
-use super::{BadBody, Batch, json, mapped};
+use super::mapped::mapped_with_former;
+use super::{BadBody, Batch, json};
 use crate::vocabulary::Vocabulary;
 
 pub struct Published<'a> {
@@ -24,7 +25,7 @@ impl Published<'_> {
     ) -> Result<Batch, BadBody> {
         match vocabulary.mappings.route(&self.topic) {
             Route::Mapped(mapping, captures) => {
-                let mut batch = mapped((mapping, &captures), self.payload, now, vocabulary, is_meant)?;
+                let mut batch = mapped_with_former((mapping, &captures), self.payload, now, vocabulary, is_meant)?;
                 // A `*` takes `time` and `value` for fields that are not used.
                 if batch.has_found_nothing() && !batch.extras.is_empty() {
                     let own = self.own_json().unwrap_or_default();

@@ -13,7 +13,7 @@ const REASONS = {
   retired: "Dated after the sensor was retired",
   moved_away: "To be passed on to the sensor's new depot",
   clock: "Ahead of a clock that has yet to be confirmed",
-  suspect: "Came under a revoked key, or from a depot that the sensor had long left",
+  suspect: "Came under a revoked key, or from a depot that the sensor had long left, where it may be a twin",
   twin: "Has no time, and may be the same message as an equal one that has counted",
   judging: "About to be judged",
 };

@@ -120,13 +120,13 @@ impl Notes {
 impl<L: Log> Depot<L> {
     /// A retired depot has no session once its readings have counted, and needs none for its notes.
     fn link_for_notes(&self) -> Option<Conn> {
-        self.session.as_ref().map(|it| it.conn).or(self.farewell.map(|it| it.0).filter(|&it| self.parents.has(it)))
+        self.session.as_ref().map(|it| it.conn).or(self.farewell.map(|it| it.conn).filter(|&it| self.parents.has(it)))
     }
 
     /// The restore id of the roots that must have them.
     pub(in crate::local) fn roots_for_notes(&self) -> u64 {
         let is_retired = self.session.is_none() && self.config().is_some_and(|it| it.is_retired());
-        self.farewell.filter(|_| is_retired).map_or(self.restore_id(), |it| it.1)
+        self.farewell.filter(|_| is_retired).map_or(self.restore_id(), |it| it.restore_id)
     }
 
     /// Keeps a message for [`Notes::take_replies`], and says so, if it is the reply to a bundle.

@@ -14,7 +14,7 @@ use crate::roster::Node;
 pub const SITE: Node = Node::Depot(0);
 
 pub fn all_at(place: Option<(usize, usize)>) -> Placing {
-    Placing { devices: [place; WAYS.len()], mappings: 0 }
+    Placing { devices: [place; WAYS.len()], ..Placing::default() }
 }
 
 /// The times and values that count at the first depot.

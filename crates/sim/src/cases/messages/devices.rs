@@ -58,6 +58,8 @@ impl Way {
 pub struct Placing {
     pub devices: [Option<(usize, usize)>; WAYS.len()],
     pub mappings: i64,
+    /// This depot is retired.
+    pub closed: Option<usize>,
 }
 
 impl Placing {
@@ -67,6 +69,10 @@ impl Placing {
             let mut labels = base.sensors[0].labels.clone();
             labels[kind] = format!("owner{owner}");
             base.sensors.push(FleetSensor { name: way.sensor(), depot: format!("d{depot}"), labels });
+        }
+        if let Some(name) = self.closed.map(|depot| format!("d{depot}")) {
+            base.depots.retain(|it| it.name != name);
+            base.sensors.retain(|it| it.depot != name);
         }
         let values =
             |path| format!("values = [{{ path = '{path}', sensor = '{{key}}', offset = 0.{:03} }}]", self.mappings);

@@ -1,12 +1,12 @@
-//! One machine's intake, driven as the daemon drives it.
+//! One machine's intake. Like the daemon it only carries messages: each decision is the [`Listener`]'s or the depot's.
 
 use std::sync::Arc;
 
-use tiertrack_depot::{IntakeError, Receipt};
+use tiertrack_depot::{IntakeError, Origin, Receipt};
 use tiertrack_intake::broker::copies::Filters;
 use tiertrack_intake::broker::{Listener, Publication, Received};
 use tiertrack_intake::{Delivery, Files, Form, Intake, MemoryFiles};
-use tiertrack_query::{Millis, Time, Version};
+use tiertrack_query::{Millis, Time};
 
 use crate::clock::Instant;
 use crate::site::Site;
@@ -23,7 +23,6 @@ pub struct Door {
     /// Of its pings.
     unanswered: usize,
     pinged_at: Time,
-    queue_taken: Version,
 }
 
 impl Door {
@@ -38,13 +37,23 @@ impl Door {
             *self = Door::with(&self.files);
         }
         let Some(depot) = &mut site.process else { return false };
-        let (_, intake, _) = self.running.get_or_insert_with(|| {
+        let (_, intake, listener) = self.running.get_or_insert_with(|| {
             depot.note_queue_taken(0);
             let intake = Intake::open(self.files.clone(), depot, now).expect("memory can be read");
             (boot, intake, Listener::open(&*self.files, Vec::new(), None).expect("memory can be read"))
         });
         intake.tend(depot, now);
-        at >= site.warm_at && depot.check_ready().is_ok()
+        listener.follow(intake.vocabulary(), depot.date(now));
+        at >= site.warm_at && depot.check_ready_for(Origin::Broker).is_ok()
+    }
+
+    pub fn has_left_its_broker(&self) -> bool {
+        self.running.as_ref().is_some_and(|it| it.2.has_left())
+    }
+
+    /// Whether it reads no more from this connection, and ends it once all are acknowledged.
+    pub fn is_parting(&self) -> bool {
+        self.running.as_ref().is_some_and(|it| it.2.parting().is_some())
     }
 
     /// Whether its power has gone in a write, so that it has said nothing since.
@@ -71,7 +80,7 @@ impl Door {
 
     pub fn connect(&mut self, site: &Site, at: Instant) {
         if let (Some((_, _, listener)), Some(depot)) = (&mut self.running, &site.process) {
-            listener.redeliveries.connected(true, depot.date(site.clock.now(at)));
+            listener.connected(true, depot.date(site.clock.now(at)));
             (self.held, self.unanswered) = (Some(Vec::new()), 0);
         }
     }
@@ -84,7 +93,7 @@ impl Door {
         }
     }
 
-    /// Takes what is held. Returns each message that may be acknowledged, with its packet id and whether it is a dead letter.
+    /// Takes what is held. Returns each message that may be acknowledged, with its packet id and whether any of it was rejected.
     pub fn take_held(&mut self, site: &mut Site, at: Instant) -> Result<Vec<(usize, Option<u16>, bool)>, IntakeError> {
         let (Some((_, intake, listener)), Some(depot), Some(held)) =
             (&mut self.running, &mut site.process, &mut self.held)
@@ -92,53 +101,45 @@ impl Door {
             return Ok(Vec::new());
         };
         let (now, all) = (site.clock.now(at), Vec::from_iter(held.iter().map(|it| it.1.clone())));
-        if all.is_empty() {
-            listener.follow(intake.vocabulary(), depot.date(now));
-            listener.redeliveries.acknowledged(depot.date(now));
-            return Ok(Vec::new());
+        let mut taken = Vec::new();
+        if !all.is_empty() {
+            listener.note_busy(depot.date(now));
+            let group = listener.read(&all, intake.vocabulary(), depot.date(now));
+            save(listener, &self.files);
+            let receipt = intake.take(depot, now, &group.delivery)?.receipt;
+            let expected = Vec::from_iter(receipt.expected.iter().map(|&index| group.source_of(index)));
+            let troubles = listener.troubles(&all, group, receipt).0;
+            for (place, ((no, it), trouble)) in held.drain(..).zip(troubles).enumerate() {
+                taken.push((no, it.message.packet_id, trouble.is_some() || expected.contains(&place)));
+            }
         }
-        let group = listener.read(&all, intake.vocabulary(), depot.date(now));
-        save(listener, &self.files);
-        let receipt = intake.take(depot, now, &group.delivery)?.receipt;
-        let troubles = listener.troubles(&all, group, receipt).0;
-        listener.redeliveries.acknowledged(depot.date(now));
-        Ok(held
-            .drain(..)
-            .zip(troubles)
-            .map(|((no, it), trouble)| (no, it.message.packet_id, trouble.is_some()))
-            .collect())
+        listener.acknowledged(depot.date(now));
+        listener.take_news_of_queue().into_iter().for_each(|fleet| depot.note_queue_taken(fleet));
+        depot.note_caught_up(listener.caught_up_to());
+        if !listener.unsaved().is_empty() {
+            save(listener, &self.files);
+        }
+        Ok(taken)
     }
 
     /// Whether the daemon would ping now.
-    pub fn wants_ping(&mut self, site: &Site, at: Instant) -> bool {
-        let (Some((_, intake, listener)), Some(depot)) = (&mut self.running, &site.process) else { return false };
+    pub fn wants_ping(&self, site: &Site, at: Instant) -> bool {
+        let (Some((_, _, listener)), Some(depot)) = (&self.running, &site.process) else { return false };
         let now = depot.date(site.clock.now(at));
-        listener.redeliveries.catch_up_past(depot.awaits_broker_to().unwrap_or(0));
-        listener.redeliveries.wants_ping(now)
-            || self.unanswered == 0
-                && (now >= self.pinged_at + PING_EVERY || self.queue_taken < intake.vocabulary().last_move)
+        listener.wants_ping(now, depot.awaits_broker_to()) || self.unanswered == 0 && now >= self.pinged_at + PING_EVERY
     }
 
     /// It goes after the acknowledgements.
     pub fn ping(&mut self, site: &Site, at: Instant) {
         if let (Some((_, _, listener)), Some(depot)) = (&mut self.running, &site.process) {
             (self.unanswered, self.pinged_at) = (self.unanswered + 1, depot.date(site.clock.now(at)));
-            listener.redeliveries.ping_sent(self.pinged_at);
+            listener.ping_sent(self.pinged_at);
         }
     }
 
-    /// The broker has nothing more if it `is_quiet`.
-    pub fn answer_pings(&mut self, site: &mut Site, at: Instant, is_quiet: bool) {
-        let (Some((_, intake, listener)), Some(depot)) = (&mut self.running, &mut site.process) else { return };
-        for _ in 0..std::mem::take(&mut self.unanswered) {
-            listener.redeliveries.ping_answered(depot.date(site.clock.now(at)));
-            depot.note_caught_up(listener.redeliveries.caught_up_to());
-            save(listener, &self.files);
-            if is_quiet {
-                self.queue_taken = intake.vocabulary().last_move;
-                depot.note_queue_taken(self.queue_taken);
-            }
-        }
+    pub fn answer_pings(&mut self, site: &Site, at: Instant) {
+        let (Some((_, _, listener)), Some(depot)) = (&mut self.running, &site.process) else { return };
+        (0..std::mem::take(&mut self.unanswered)).for_each(|_| listener.ping_answered(depot.date(site.clock.now(at))));
     }
 }
 

@@ -9,6 +9,7 @@ mod door;
 mod earlier;
 mod one_moment;
 mod oracle;
+mod queues;
 mod scene;
 mod two_depots;
 mod two_disks;
@@ -34,12 +35,13 @@ struct Harshness {
 }
 
 /// Each has lost or doubled a message, or was wrongly said to, and is run beside any others.
-const ONCE_FAILED: [u64; 7] = [117, 235, 250, 284, 502, 523, 605];
+const ONCE_FAILED: [u64; 10] = [117, 131, 171, 233, 235, 250, 284, 502, 523, 605];
 
 fn run(seed: u64) -> Result<()> {
     let rng = &mut Rng::with_seed(seed);
     let devices = [(); WAYS.len()].map(|()| (rng.u32(0..3) > 0).then(|| (rng.usize(0..DEPOTS), 0)));
-    let (mut scene, mut one_in) = (Scene::new(seed, Placing { devices, mappings: 0 })?, |count| rng.u32(0..count) == 0);
+    let (mut scene, mut one_in) =
+        (Scene::new(seed, Placing { devices, ..Placing::default() })?, |count| rng.u32(0..count) == 0);
     let harshness = Harshness {
         changes_fleet: !one_in(5),
         loses_disks: one_in(2),

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use anyhow::{Result, ensure};
-use tiertrack_query::{Doubt, Log, Record, Time};
+use tiertrack_protocol::answers::Source;
+use tiertrack_query::{Doubt, Log, Reading, Record, Time};
 
 use super::devices::Way;
 use crate::world::World;
@@ -31,8 +32,12 @@ pub struct Message {
     pub sent_at: Time,
     /// When it first came to a depot that it may count at.
     pub arrived_at: Option<Time>,
-    /// Some depot has acknowledged it, while its device was in the fleet there.
+    /// The depot that the fleet had its device at when it was sent.
+    pub home: Option<usize>,
+    /// It has been acknowledged by that depot, or by one that has had its device and did not reject it.
     pub is_owed: bool,
+    /// Only an operator can say whether it is to count, so it may be pending for good.
+    pub may_wait: bool,
     /// Its device was in the fleet when it was sent, or when it last came.
     pub may_count: bool,
     /// The depot, the owner and the version of the mappings that it must count under, where only one will do.
@@ -42,6 +47,9 @@ pub struct Message {
 
 /// A sensor, and a value in whole units.
 type Key = (String, i64);
+
+/// A log time, and the reading that was kept as pending then.
+type Kept = (Time, Reading);
 
 /// A reading that counts, of one of the devices.
 #[derive(Debug)]
@@ -68,15 +76,15 @@ pub fn counted_in(world: &World, depot: usize, log: &dyn Log) -> Result<Vec<Coun
     Ok(all)
 }
 
-/// The sensors, values and times that have been pending here, each with its doubt.
-fn once_pending(world: &World, depot: usize) -> Result<Vec<(Key, Time, Doubt)>> {
+/// The readings that have been pending here, each with its doubt.
+fn once_pending(world: &World, depot: usize) -> Result<Vec<(Kept, Key, Doubt)>> {
     let (sensors, log) = (&world.control.state.catalog().depots[depot].sensors, world.sites[depot].log());
     let mut all = Vec::new();
     log.batches(-1, log.last_time().unwrap_or(-1), &mut |_, batch| {
         for record in &batch.others {
             if let &Record::Pending { reading, doubt } = record {
                 let key = (sensors[usize::from(reading.sensor)].name.clone(), reading.value / 1000);
-                all.push((key, reading.time, doubt));
+                all.push(((batch.logged_at, reading), key, doubt));
             }
         }
         ControlFlow::Continue(())
@@ -84,21 +92,35 @@ fn once_pending(world: &World, depot: usize) -> Result<Vec<(Key, Time, Doubt)>> 
     Ok(all)
 }
 
-/// The sensors and values that wait here for an operator to say whether the depots share a broker.
-pub fn twins_at(world: &World, depot: usize) -> Result<Vec<Key>> {
+/// The sensors and values that still are.
+pub fn waiting_at(world: &World, depot: usize) -> Result<Vec<(Key, Doubt)>> {
     let pending = tiertrack_depot::pending_in(world.sites[depot].log())?;
-    let twins = once_pending(world, depot)?.into_iter().filter(|it| it.2 == Doubt::Twin);
-    Ok(twins.filter(|twin| pending.iter().any(|it| it.1.time == twin.1)).map(|it| it.0).collect())
+    Ok(once_pending(world, depot)?.into_iter().filter(|it| pending.contains(&it.0)).map(|it| (it.1, it.2)).collect())
+}
+
+/// Those that wait for an operator to say whether the depots share a broker.
+pub fn twins_at(world: &World, depot: usize) -> Result<Vec<Key>> {
+    Ok(waiting_at(world, depot)?.into_iter().filter(|it| it.1 == Doubt::Twin).map(|it| it.0).collect())
+}
+
+/// By depot, retired or not.
+pub fn all_sources(world: &mut World) -> Result<Vec<Source>> {
+    let answers = world.control.answers(world.now, None)?;
+    let mut sources = [answers.sources, answers.retired].concat();
+    sources.sort_by(|a, b| a.depot.cmp(&b.depot));
+    Ok(sources)
 }
 
 /// Call once the network is at rest. `has_branches` says that a disk has been lost or cloned. An operator discards the twins if one broker
 /// `is_shared` for messages without times, and otherwise accepts them.
 pub fn check(world: &mut World, messages: &[Message], has_branches: bool, is_shared: bool) -> Result<()> {
-    let (sources, mut counted) = (world.control.answers(world.now, None)?.sources, BTreeMap::<_, Vec<_>>::new());
-    let (mut pending, mut accepted) = (Vec::new(), Vec::new());
+    let (sources, mut counted) = (all_sources(world)?, BTreeMap::<_, Vec<_>>::new());
+    let (mut pending, mut accepted, mut waiting) = (Vec::new(), Vec::new(), Vec::new());
     for (depot, source) in sources.iter().enumerate() {
-        pending.extend(once_pending(world, depot)?.into_iter().map(|it| it.0));
+        pending.extend(once_pending(world, depot)?.into_iter().map(|it| it.1));
         accepted.extend(twins_at(world, depot)?.into_iter().filter(|_| !is_shared));
+        waiting
+            .extend(waiting_at(world, depot)?.into_iter().filter(|it| is_shared || it.1 != Doubt::Twin).map(|it| it.0));
         let own = counted_in(world, depot, world.sites[depot].log())?;
         ensure!(source.readings == own.len() as u64, "d{depot} has {} readings, but {source:?}", own.len());
         own.into_iter().for_each(|it| counted.entry((it.sensor.clone(), it.value)).or_default().push(it));
@@ -108,7 +130,9 @@ pub fn check(world: &mut World, messages: &[Message], has_branches: bool, is_sha
     for (key, equal) in sent {
         let readings = counted.remove(&key).unwrap_or_default();
         let count = readings.len() + accepted.iter().filter(|&it| *it == key).count();
-        let least = equal.iter().filter(|it| it.is_owed && it.excuses.is_empty()).count();
+        let owed = equal.iter().filter(|it| it.is_owed && it.excuses.is_empty());
+        let waits = waiting.iter().filter(|&it| *it == key).count();
+        let least = owed.clone().count() - waits.min(owed.filter(|it| it.may_wait).count());
         let is_unbounded = equal.iter().flat_map(|it| &it.excuses).any(|&it| it == Excuse::BrokerCrashed);
         let most = if is_unbounded { usize::MAX } else { equal.iter().filter(|it| it.may_count).count() };
         let times = Vec::from_iter(equal.iter().map(|it| it.sent_at));

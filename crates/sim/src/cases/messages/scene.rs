@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use fastrand::Rng;
 use tiertrack_depot::IntakeError;
 use tiertrack_intake::MemoryFiles;
+use tiertrack_protocol::timing::TAKEN_AFTER_RELEASE;
 use tiertrack_query::{Log, Millis, Time};
 use tiertrack_root::{Change, Command};
 
@@ -119,6 +120,8 @@ impl Scene {
         for (site, place) in self.sites.iter_mut().zip(placing.devices) {
             *site = place.map_or(*site, |it| it.0);
         }
+        // A retired depot that is away has what it had not reported passed on.
+        self.has_branches |= placing.closed.is_some();
         self.placings.push((self.now(), placing));
         self.run_for(TICK)
     }
@@ -133,8 +136,10 @@ impl Scene {
     pub fn send(&mut self, way: Way, value: i64, time: Time) -> usize {
         let (message, sent_at, own) = (self.messages.len(), self.now(), self.sites[way as usize]);
         self.world.note(format_args!("== message {message} is {way:?} {value}, for d{own}"));
-        let (arrived_at, is_owed, may_count, place, excuses) = Default::default();
-        self.messages.push(Message { way, value, sent_at, arrived_at, is_owed, may_count, place, excuses });
+        let (arrived_at, is_owed, may_wait, may_count, place, excuses) = Default::default();
+        let home = self.placing().devices[way as usize].map(|it| it.0);
+        let sent = Message { way, value, sent_at, arrived_at, home, is_owed, may_wait, may_count, place, excuses };
+        self.messages.push(sent);
         if !way.is_by_broker() {
             self.send_again(message, 0, time);
         }
@@ -148,7 +153,7 @@ impl Scene {
     /// As [`Scene::send`], for a device that this depot's gateway has heard, wherever the fleet has it. A request is made once, and at once.
     pub fn send_at(&mut self, depot: usize, way: Way, value: i64) -> Result<()> {
         let site = std::mem::replace(&mut self.sites[way as usize], depot);
-        self.send(way, value, 0);
+        self.send(way, value, self.now());
         if let Some(request) = self.requests.pop_if(|_| !way.is_by_broker()) {
             ensure!(self.post(&request)?, "d{depot} has not taken a request");
         }
@@ -211,7 +216,7 @@ impl Scene {
         if node == Node::Copy(depot) && !self.world.copies.contains_key(&depot) {
             return Ok(());
         }
-        let source = self.world.control.answers(self.world.now, None)?.sources.remove(depot);
+        let source = oracle::all_sources(&mut self.world)?.remove(depot);
         let (site, is_current) = (self.world.site(node), |it: &&tiertrack_depot::Depot<_>| {
             source.log.as_deref() == Some(&it.log_id().to_string())
         });
@@ -305,8 +310,10 @@ impl Scene {
 
     fn serve_broker(&mut self, depot: usize) -> Result<()> {
         let (node, at) = (Node::Depot(depot), self.world.now);
-        let (is_open, is_off) = (self.is_open(node), self.off_broker == Some(depot));
-        self.door(node).held.take_if(|_| is_off);
+        let is_open = self.is_open(node);
+        let is_off = self.off_broker == Some(depot) || self.door(node).has_left_its_broker();
+        let is_parting = self.door(node).is_parting();
+        self.door(node).held.take_if(|held| is_off || is_parting && held.is_empty());
         if self.door(node).held.is_none() {
             self.brokers[depot].disconnect();
             if !is_open || is_off || self.rng.u32(0..10) > 0 {
@@ -348,13 +355,13 @@ impl Scene {
             Err(IntakeError::Log(error)) => bail!("{node} cannot log, though nothing is wrong with its disk: {error}"),
             Err(_) => return Ok(()),
         };
-        for (message, id, is_dead_letter) in taken {
+        for (message, id, is_rejected) in taken {
             if self.is_lost() {
                 self.door(node).held = None;
             }
             if self.door(node).held.is_some() {
                 self.brokers[depot].acknowledge(id);
-                self.note_acknowledgement(message, node, is_dead_letter);
+                self.note_acknowledgement(message, node, is_rejected);
             }
         }
         let (door, site) = (self.doors.entry(node).or_default(), self.world.site(node));
@@ -371,8 +378,8 @@ impl Scene {
     }
 
     fn answer_pings(&mut self, depot: usize) {
-        let (node, at, is_quiet) = (Node::Depot(depot), self.world.now, self.brokers[depot].is_empty());
-        self.doors.entry(node).or_default().answer_pings(self.world.site_mut(node), at, is_quiet);
+        let node = Node::Depot(depot);
+        self.doors.entry(node).or_default().answer_pings(self.world.site(node), self.world.now);
     }
 
     /// What has been in force for a way's device, unless that has changed since shortly before `time`.
@@ -423,17 +430,38 @@ impl Scene {
         let Message { way, sent_at, .. } = self.messages[no];
         let first = self.placings.iter().rposition(|it| it.0 <= sent_at - AROUND_A_CHANGE).unwrap_or(0);
         let is_here = |it: &(Time, Placing)| it.1.devices[way as usize].map(|place| place.0) == node.depot();
-        let (has_stayed, message) = (self.placings[first..].iter().all(is_here), &mut self.messages[no]);
+        let has_stayed = self.placings[first..].iter().all(is_here);
+        let has_had = self.world.site(node).process.as_ref().is_some_and(|it| it.has_had(&way.sensor()));
+        // Nothing shows that a message without a time is from before a retirement.
+        let can_count = way != Way::Untimed || !self.has_been_retired(way, sent_at);
+        // A depot's key is not believed for good.
+        let is_old = |it: &&(Time, Placing)| it.0 + TAKEN_AFTER_RELEASE.as_millis() < self.now();
+        let is_long_after_a_move = self.placings[first..].iter().filter(is_old).any(|it| !is_here(it));
+        let message = &mut self.messages[no];
+        let is_home = way.is_by_broker() && message.home == node.depot();
         self.holders.entry(no).or_default().push(node);
-        message.is_owed |= has_stayed;
+        // At a shared broker, more can wait as twins than have counted: see the known issue.
+        let may_be_twin = self.shares_untimed && is_home && !has_stayed;
+        message.may_wait |= way == Way::Untimed && (is_long_after_a_move && is_home || may_be_twin);
+        message.is_owed |= has_stayed || has_had && !is_rejected || is_home && can_count;
         // A depot that has yet to hear of a sensor's return keeps what a broker sends, as well as rejecting it.
         message.excuses.extend((is_rejected && has_stayed && !way.is_by_broker()).then_some(Excuse::Rejected));
+    }
+
+    /// Whether a way's device has been out of the fleet, since shortly before `time`.
+    fn has_been_retired(&self, way: Way, time: Time) -> bool {
+        let first = self.placings.iter().rposition(|it| it.0 <= time - AROUND_A_CHANGE).unwrap_or(0);
+        self.placings[first..].iter().any(|it| it.1.devices[way as usize].is_none())
     }
 
     /// Ends every fault, waits until all has been delivered and judged, and asks the oracle.
     pub fn finish(&mut self) -> Result<()> {
         self.come_to_rest()?;
         self.excuse_those_at_changes();
+        for no in 0..self.messages.len() {
+            let Message { way, sent_at, .. } = self.messages[no];
+            self.messages[no].may_wait |= self.has_been_retired(way, sent_at);
+        }
         oracle::check(&mut self.world, &self.messages, self.has_branches, self.shares_untimed)
     }
 
@@ -449,18 +477,22 @@ impl Scene {
         let (healed_at, mut quiet_since) = (self.now(), self.now());
         for _ in 0..600 {
             self.run_for(1000)?;
-            let sources = self.world.control.answers(self.world.now, None)?.sources;
-            // What a cut-off depot took of a retired device waits for an operator. Any other that is still pending is missed as lost.
+            let sources = oracle::all_sources(&mut self.world)?;
+            // What a depot took of a retired device waits for an operator. Any other that is still pending is missed as lost.
             let may_be_pending = self.now() > healed_at + 120_000 && self.placing().devices.contains(&None);
             let is_settled = |(depot, it): (usize, &tiertrack_protocol::answers::Source)| {
                 let log = self.world.sites[depot].log();
-                (it.pending as usize == oracle::twins_at(&self.world, depot).map_or(0, |it| it.len()) || may_be_pending)
-                    && !it.stale
-                    && it.covered_to >= log.tip().last_logged_at()
+                let waiting = oracle::waiting_at(&self.world, depot).unwrap_or_default();
+                (it.pending as usize == waiting.iter().filter(|it| it.1.awaits_operator()).count() || may_be_pending)
+                    && match self.placing().closed == Some(depot) {
+                        true => it.covered_to >= log.tip().last_reading_logged_at(),
+                        false => !it.stale && it.covered_to >= log.tip().last_logged_at(),
+                    }
                     && log.gaps().is_empty()
             };
             if !(self.requests.is_empty()
-                && self.brokers.iter().all(Broker::is_empty)
+                && (0..DEPOTS)
+                    .all(|it| self.brokers[it].is_empty() || self.doors[&Node::Depot(it)].has_left_its_broker())
                 && sources.iter().enumerate().all(is_settled))
             {
                 quiet_since = self.now();
@@ -468,7 +500,7 @@ impl Scene {
                 return Ok(());
             }
         }
-        let sources = self.world.control.answers(self.world.now, None)?.sources;
+        let sources = oracle::all_sources(&mut self.world)?;
         ensure!(false, "it does not come to rest: {sources:?}");
         Ok(())
     }

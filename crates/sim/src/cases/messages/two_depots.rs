@@ -533,8 +533,8 @@ fn a_queue_without_times_is_passed_on_though_it_comes_after_the_release() {
     [true, false].into_iter().for_each(|is_shared| queue_comes_after_the_release(is_shared, 60_000));
 }
 
+/// The new depot no longer takes the old one's word for it.
 #[test]
-#[should_panic(expected = "a queue is rejected")]
-fn known_issue_a_queue_without_times_is_rejected_ten_minutes_after_a_move() {
-    queue_comes_after_the_release(false, 600_000);
+fn a_queue_without_times_waits_for_an_operator_ten_minutes_after_a_move() {
+    queue_comes_after_the_release(false, 660_000);
 }

@@ -1,5 +1,6 @@
 //! `tiertrack fleet`.
 
+mod closing;
 mod export;
 
 use std::collections::BTreeMap;
@@ -88,9 +89,10 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     let (planned, mut exported) = (difference.diff.clone(), exported.filter(|it| it.is_of(&running)));
     let edited = files[0].wanted().map(Item::Query).chain(files[1].wanted().map(Item::Rule));
     exported.as_ref().map_or(Ok(()), |it| it.check(&dir, &running, Item::all_in(&planned).chain(edited)))?;
+    closing::check(&planned)?;
     let is_idle = planned.is_empty() && !has_edits;
     let warnings = if is_idle { &running_warnings } else { &difference.warnings };
-    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    warnings.iter().chain(&closing::warning(&planned)).for_each(|warning| eprintln!("warning: {warning}"));
 
     print!("{}", describe(&planned));
     files.iter().for_each(|edits| print!("{}", edits.describe()));

@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use tiertrack_depot::{
-    Depot, FOLLOW_EVERY, IntakeError, LastReading, Listing, LocalExcursions, Malformed, NoteError, Status, TokenClock,
+    Depot, FOLLOW_EVERY, IntakeError, LastReading, Listing, LocalExcursions, Malformed, NoteError, Origin, Status,
+    TokenClock,
 };
 use tiertrack_intake::vocabulary::Vocabulary;
 use tiertrack_intake::{Delivery, Intake, Taken};
@@ -72,6 +73,7 @@ struct Shown {
     listing: watch::Sender<Option<Listing>>,
     warm: AtomicBool,
     takes_readings: AtomicBool,
+    takes_messages: AtomicBool,
     /// Its last attempt to log or to report failed.
     failing: AtomicBool,
     /// Log time less monotonic time.
@@ -224,6 +226,8 @@ impl DepotTask {
         self.shown.awaits_broker_to.store(self.depot.awaits_broker_to().unwrap_or(0), Relaxed);
         let takes_readings = self.shown.warm.load(Relaxed) && self.depot.check_ready().is_ok();
         self.shown.takes_readings.store(takes_readings, Release);
+        let takes_messages = self.shown.warm.load(Relaxed) && self.depot.check_ready_for(Origin::Broker).is_ok();
+        self.shown.takes_messages.store(takes_messages, Release);
         self.failed_at.take_if(|end| *end != self.depot.log().last_time());
         self.shown.failing.store(status.fault.is_some() || status.has_no_room || self.failed_at.is_some(), Relaxed);
         self.metrics.damaged_files.set(self.depot.log().damaged_files().into());
@@ -252,7 +256,7 @@ impl DepotTask {
                 receipt.logged_at.into_iter().for_each(|time| self.witness.note(time));
                 self.metrics.accepted.inc_by(receipt.accepted as u64);
                 self.metrics.duplicate.inc_by(receipt.duplicate as u64);
-                self.metrics.rejected.inc_by(receipt.rejected.len() as u64);
+                self.metrics.rejected.inc_by((receipt.rejected.len() - receipt.expected.len()) as u64);
             }
             Err(IntakeError::Log(error)) => {
                 self.failed_at = Some(self.depot.log().last_time());
@@ -282,6 +286,11 @@ impl Handle {
 
     pub fn is_ready(&self) -> bool {
         self.shown.takes_readings.load(Acquire) && self.config().is_some()
+    }
+
+    /// The same for its broker's messages, which it takes even if it is retired.
+    pub fn takes_messages(&self) -> bool {
+        self.shown.takes_messages.load(Acquire) && self.config().is_some()
     }
 
     /// Whether it is ready, and its last attempts to log and to report both worked.

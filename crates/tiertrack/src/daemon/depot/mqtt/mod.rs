@@ -16,7 +16,6 @@ mod lending;
 mod message;
 mod old_spool;
 mod publishing;
-mod queue_end;
 mod refusals;
 mod store;
 mod subscriptions;
@@ -36,7 +35,7 @@ use rumqttc::{Packet, PubAck, Publish, QoS};
 use tiertrack_depot::IntakeError;
 use tiertrack_intake::broker::backlog::FREE_EVERY;
 use tiertrack_intake::broker::copies::Filters;
-use tiertrack_intake::broker::{Listener, Publication, Received};
+use tiertrack_intake::broker::{Listener, Parting, Publication, Received};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 pub use self::broker::{Args, Broker};
@@ -44,7 +43,6 @@ use self::broker::{Connection, Version5};
 pub use self::dead_letters::{DeadLetters, Unusable};
 use self::framing::{Frame, MAX_PACKET, Outgoing};
 use self::lending::Lent;
-use self::queue_end::QueueEnd;
 use self::store::Store;
 use self::subscriptions::Subscriptions;
 use self::takeovers::Takeovers;
@@ -59,8 +57,6 @@ const RETRY: Duration = Duration::from_secs(1);
 const RETAINED_WITHIN: Duration = Duration::from_secs(2);
 /// A broker begins to send what it has kept within this of a connection.
 const QUEUE_WITHIN: Duration = Duration::from_millis(250);
-/// A broker does not mark the end of what it has kept. That is taken to have come within this of a connection.
-const QUEUE_LASTS: Duration = Duration::from_secs(60);
 /// Messages that have already arrived share one sync, up to this many and about `MAX_PACKET` bytes.
 const MAX_GROUP: usize = 256;
 /// While it may not take messages, it reads this many bytes of them, so as to see whether the broker hangs up.
@@ -83,8 +79,8 @@ pub fn subscribe(
 ) -> std::io::Result<impl Future<Output = ()> + use<>> {
     let (spool, files) = (old_spool::Part::all(data)?, Arc::new(Folder(data.into())));
     let listener = unreadable::outwait(|| Listener::open(&*files, broker.topics.clone(), broker.own_topic.clone()))?;
-    let (unkept, has_old_readings, is_failing) = Default::default();
-    let store = Store { task: task.clone(), listener, files, dead_letters, has_old_readings, unkept, is_failing };
+    let (unkept, is_failing) = Default::default();
+    let store = Store { task: task.clone(), listener, files, dead_letters, unkept, is_failing };
     let subscriptions = Subscriptions::new(broker.topics.clone(), data);
     let spool = old_spool::take_all(spool, task.clone());
     Ok(futures_util::future::join(spool, keep_connected(broker, task, store, subscriptions)).map(drop))
@@ -94,7 +90,7 @@ async fn keep_connected(broker: Arc<Broker>, task: Handle, mut store: Store, mut
     let mut takeovers = Takeovers::default();
     let mut last_complaint = String::new();
     loop {
-        if !task.is_ready() {
+        if !task.takes_messages() || store.has_left().await {
             sleep(RETRY).await;
             continue;
         }
@@ -105,7 +101,11 @@ async fn keep_connected(broker: Arc<Broker>, task: Handle, mut store: Store, mut
         };
         let mut held = VecDeque::new();
         let Err(error) = session(&broker, &mut subscriptions, &task, &mut store, &mut takeovers, &mut held).await;
-        if error.is::<WantsIds>() {
+        if error.downcast_ref() == Some(&Parting::Retired) {
+            tracing::warn!(broker = broker.address, "MQTT: {error}");
+            task.metrics.mqtt_connected.set(0);
+        }
+        if error.is::<WantsIds>() || error.is::<Parting>() {
             take_unrepeated(&mut store, held).await;
             continue;
         }
@@ -114,7 +114,6 @@ async fn keep_connected(broker: Arc<Broker>, task: Handle, mut store: Store, mut
             tracing::warn!(broker = broker.address, "MQTT: {complaint}; trying again");
         }
         last_complaint = complaint;
-        store.listener.set_queue(true);
         let (is_refusal, refused) = subscriptions.ended(Instant::now(), error.is::<HungUp>());
         held.push_back(Vec::from_iter(refused));
         take_unrepeated(&mut store, held).await;
@@ -141,7 +140,7 @@ async fn take_unrepeated(store: &mut Store, held: VecDeque<Vec<Received>>) {
 
 /// Whether the depot has logged none of a batch, and will take it later.
 fn is_not_ready(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(|error| !matches!(error, IntakeError::Log(_) | IntakeError::Retired))
+    error.downcast_ref().is_some_and(|error| !matches!(error, IntakeError::Log(_)))
 }
 
 /// Waits until it is time to try again, and says whether nothing has hung up on the bystander too.
@@ -171,12 +170,11 @@ async fn session(
         store.note_lost_session(&broker.address).await;
     }
     subscriptions.reconnected(resumed, terms);
-    store.listener.redeliveries.connected(resumed, task.date());
+    store.listener.connected(resumed, task.date());
     takeovers.connected(Instant::now());
     // What the broker has kept comes before its answer to the subscription.
-    let (queue_is_in_at, queue_ends_at) = (Instant::now() + QUEUE_WITHIN, Instant::now() + QUEUE_LASTS);
-    let (mut replies, mut queue_end, mut quiet_at) =
-        (Vec::new(), QueueEnd::new(Instant::now()), Instant::now() + RETAINED_WITHIN);
+    let queue_is_in_at = Instant::now() + QUEUE_WITHIN;
+    let (mut replies, mut quiet_at) = (Vec::new(), Instant::now() + RETAINED_WITHIN);
     // When to try again with dead letters that the disk had no room for.
     let mut rewrite_at = Instant::now();
     // The acknowledgements of what is held, and its size.
@@ -186,7 +184,6 @@ async fn session(
         if version_5 == Version5::Needless && !subscriptions.are_for(&vocabulary) {
             ensure!(subscriptions.version_5(&vocabulary) == Version5::Needless, WantsIds);
         }
-        let (last_move, queue_taken) = (vocabulary.last_move, queue_end.taken);
         replies.extend(subscriptions.packets(Instant::now(), vocabulary));
         replies.extend(lent.packet());
         if subscriptions.are_in_place() {
@@ -204,12 +201,18 @@ async fn session(
             .await
             .context("the broker stopped reading")?
             .map_err(hung_up_if_reset)?;
+        let parting = store.listener.parting();
+        if let Some(why) = parting.filter(|_| held.is_empty() && unsent.is_empty()) {
+            timeout(KEEP_ALIVE / 6, take_leave(connection)).await.ok();
+            return Err(why.into());
+        }
 
         // It wakes now and then, to see whether the mappings have changed, and whether it has been held up.
         let wake_at = ping_at.min(Instant::now() + Duration::from_millis(FREE_EVERY.unsigned_abs()));
-        let receiving = receive(&mut connection, subscriptions, store, &mut queue_end, &mut lent);
+        let receiving = receive(&mut connection, subscriptions, store, &mut lent);
         let mut has_retained = false;
-        if held_bytes >= MOST_HELD {
+        let is_deaf = held_bytes >= MOST_HELD || parting.is_some();
+        if is_deaf {
             drop(receiving);
             sleep_until(wake_at).await;
         } else if let Ok((Arrivals { mut messages, owed, has_retained: is_any_retained }, outcome)) =
@@ -231,7 +234,7 @@ async fn session(
         }
         let may_take = takeovers.may_take(Instant::now(), task.metrics.connected.get() == 1)
             && (subscriptions.is_granted() || Instant::now() >= queue_is_in_at);
-        while let Some(messages) = held.front().filter(|_| may_take && task.is_ready()) {
+        while let Some(messages) = held.front().filter(|_| may_take && task.takes_messages()) {
             match store.take(messages).await {
                 Err(error) if is_not_ready(&error) => break,
                 outcome => outcome?,
@@ -239,7 +242,7 @@ async fn session(
             held.pop_front();
         }
         if !(may_take && held.is_empty() && unsent.is_empty() && subscriptions.is_granted()) {
-            queue_end.note_busy(Instant::now());
+            store.listener.note_busy(task.date());
         }
         if may_take && held.is_empty() {
             if has_retained || !subscriptions.is_granted() {
@@ -247,8 +250,7 @@ async fn session(
             } else if Instant::now() >= quiet_at {
                 subscriptions.retained_are_taken();
             }
-            store.listener.set_queue(Instant::now() < queue_ends_at);
-            store.listener.redeliveries.acknowledged(task.date());
+            store.listener.acknowledged(task.date());
             replies.append(&mut unsent);
             held_bytes = 0;
         } else {
@@ -258,27 +260,31 @@ async fn session(
             store.keep_unusable(Vec::new()).await;
             rewrite_at = Instant::now() + RETRY;
         }
-        let goes_on = std::mem::take(&mut store.has_old_readings);
-        if goes_on && queue_end.goes_on(Instant::now(), last_move) || queue_end.taken != queue_taken {
-            task.note_queue_taken(queue_end.taken).await;
+        if let Some(fleet) = store.listener.take_news_of_queue() {
+            task.note_queue_taken(fleet).await;
         }
-        let caught_up_to = store.listener.redeliveries.caught_up_to();
+        let caught_up_to = store.listener.caught_up_to();
         let awaited = [task.note_caught_up(caught_up_to).await, subscriptions.note_caught_up(caught_up_to)];
-        store.listener.redeliveries.catch_up_past(awaited.into_iter().flatten().min().unwrap_or(0));
         let (now, date) = (Instant::now(), task.date());
         if now >= check_at {
-            ensure!(heard || held_bytes >= MOST_HELD, "the broker fell silent");
+            ensure!(heard || is_deaf, "the broker fell silent");
             (ping_at, check_at, heard) = (now, now + KEEP_ALIVE / 2, false);
             if held.is_empty() {
                 store.listener.redeliveries.age();
             }
         }
-        if now >= ping_at || store.listener.redeliveries.wants_ping(date) || queue_end.wants_ping(now, last_move) {
+        if now >= ping_at || store.listener.wants_ping(date, awaited.into_iter().flatten().min()) {
             ping_at = now + terms.keep_alive / 2;
-            queue_end.ping_sent(now, last_move);
-            store.listener.redeliveries.ping_sent(date);
+            store.listener.ping_sent(date);
             replies.push(Outgoing::Plain(Packet::PingReq));
         }
+    }
+}
+
+/// Waits for the broker to hang up in turn. To close with unread messages would reset the connection, and lose the last acknowledgements.
+async fn take_leave(mut connection: Connection) {
+    if connection.close().await.is_ok() {
+        while let Some(Ok(_)) = connection.next().await {}
     }
 }
 
@@ -314,7 +320,6 @@ async fn receive(
     connection: &mut Connection,
     subscriptions: &mut Subscriptions,
     Store { listener, task, .. }: &mut Store,
-    queue_end: &mut QueueEnd,
     lent: &mut Lent,
 ) -> (Arrivals, anyhow::Result<()>) {
     let (mut received, mut bytes) = (Arrivals::default(), 0);
@@ -324,7 +329,6 @@ async fn receive(
         match frame {
             Ok(Frame::Message(message, mut ids) | Frame::Oversized(message, mut ids)) => {
                 bytes += message.size();
-                queue_end.note_busy(Instant::now());
                 received.owed.extend((message.qos != QoS::AtMostOnce).then_some(message.pkid));
                 subscriptions.modernise(&mut ids);
                 // A retained message of a topic that the session had is a copy of one that it gets anyway. If it jumped the
@@ -341,16 +345,13 @@ async fn receive(
                 received.messages.extend(subscriptions.answered(Instant::now(), &reply));
             }
             Ok(Frame::Other(Packet::UnsubAck(reply))) => subscriptions.unsubscribed(reply.pkid, task.date()),
-            Ok(Frame::Other(Packet::PingResp)) => {
-                listener.redeliveries.ping_answered(task.date());
-                queue_end.ping_answered();
-            }
+            Ok(Frame::Other(Packet::PingResp)) => listener.ping_answered(task.date()),
             Ok(Frame::Other(Packet::PubAck(reply))) => lent.answered(reply.pkid, Ok(())),
             Ok(Frame::Refused(pkid, why)) => lent.answered(pkid, Err(why)),
             Ok(Frame::Other(_)) => return (received, Err(anyhow!("the broker sent a packet that it should not"))),
             Err(error) => return (received, Err(hung_up_if_reset(error))),
         }
-        let room = received.messages.len() < MAX_GROUP && bytes < MAX_PACKET;
+        let room = received.messages.len() < MAX_GROUP && bytes < MAX_PACKET && listener.parting().is_none();
         next = room.then(|| connection.next().now_or_never().flatten()).flatten();
     }
     (received, Ok(()))

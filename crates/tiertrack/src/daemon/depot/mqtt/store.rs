@@ -22,8 +22,6 @@ pub struct Store {
     pub listener: Listener,
     pub files: Arc<dyn Files>,
     pub dead_letters: DeadLetters,
-    /// It has taken a reading that is dated before the last move away from here, so the broker's queue may go on.
-    pub has_old_readings: bool,
     /// Dead letters that the disk had no room for: the latest `MAX_GROUP`.
     pub unkept: Vec<Unusable>,
     /// The last save did not work.
@@ -37,6 +35,12 @@ impl Store {
         self.listener.follow(&vocabulary, self.task.date());
         self.save().await;
         vocabulary
+    }
+
+    /// See [`Listener::has_left`].
+    pub async fn has_left(&mut self) -> bool {
+        self.vocabulary().await;
+        self.listener.has_left()
     }
 
     /// Returns whether messages may be logged.
@@ -67,7 +71,6 @@ impl Store {
             let why = "a message without a time is pending, since two filters match it and the broker lacks MQTT 5, so it may be a copy";
             self.task.note_malformed(why.to_owned(), topic).await;
         }
-        self.has_old_readings |= group.has_old_readings;
         // A long queue would otherwise be dated further and further ahead, until it was rejected for that.
         let rest = (lead - MOST_LEAD).min(Duration::from_millis(receipt.accepted as i64));
         let ((troubles, doubted), now) = (self.listener.troubles(messages, group, receipt), self.task.log_time());

@@ -50,13 +50,14 @@ fn await_new_fleet(network: &Network) {
     ["d1", "d2"].into_iter().for_each(|depot| drop(network.await_source(depot, "has the fleet", has_it)));
 }
 
-/// The message without a time is dated on arrival, and so after the retirement.
+/// The message without a time is dated on arrival, and so after the retirement. It may be from before, which only an operator can say.
 #[test]
 fn a_reading_that_was_queued_before_its_sensor_was_retired_counts() {
     let (network, _broker) = queue_while_the_fridge_leaves(None);
     let (source, dead_letters) = after_messages(&network, "d1", 2);
-    assert_eq!(source["readings"], 1);
-    assert_eq!((&source["rejecting"], dead_letters.len()), (&json!(["retired_sensor"]), 1));
+    assert_eq!((&source["readings"], &source["pending"], dead_letters.len()), (&json!(1), &json!(1), 0));
+    succeeded(network.cli("r1", &["pending", "accept", "d1"]));
+    network.await_source("d1", "has both", |source| source["readings"] == 2 && source["pending"] == 0);
 }
 
 /// Waits until neither depot has a pending reading, and returns how many count at each.
