@@ -30,6 +30,9 @@ pub(super) struct Spread<'a> {
     values: HashMap<SensorNo, Reading>,
     runs: HashMap<SensorNo, Vec<Run<'a>>>,
     excursions: usize,
+    /// How many groups each sensor's spells may explain. Each of its readings may be news of a spell to each of those.
+    groups: HashMap<SensorNo, usize>,
+    spells: usize,
     /// The time of the reading after each sensor's last late one.
     followers: HashMap<SensorNo, Time>,
 }
@@ -69,6 +72,8 @@ impl<'a> Spread<'a> {
                 }
             }
         }
+        let mut groups = HashMap::new();
+        layout.site.unless.iter().flat_map(|it| &it.causes).for_each(|it| *groups.entry(it.0).or_default() += 1);
         let ((windows, values, runs), percentiles) = (Default::default(), percentiles.len());
         Spread {
             layout,
@@ -82,6 +87,8 @@ impl<'a> Spread<'a> {
             values,
             runs,
             excursions: 0,
+            groups,
+            spells: 0,
             followers: HashMap::new(),
         }
     }
@@ -110,6 +117,7 @@ impl<'a> Spread<'a> {
     /// Takes in a reading, and returns whether the batch still fits. Once it does not, it never will.
     pub fn admits(&mut self, reading @ Reading { sensor, time, .. }: Reading) -> bool {
         self.readings += 1;
+        self.spells += self.groups.get(&sensor).unwrap_or(&0);
         self.touch_windows(time);
         // Runs are followed from a sensor's second reading, since most batches have none.
         if let Some(previous) = self.values.insert(sensor, reading) {
@@ -127,7 +135,7 @@ impl<'a> Spread<'a> {
         }
         let buckets = self.buckets.min(self.readings * self.percentiles);
         // One reading cannot be divided, so the first is always taken.
-        let is_narrow = self.readings == 1 || self.entries.max(self.rows) + buckets <= MOST_ENTRIES;
+        let is_narrow = self.readings == 1 || self.entries.max(self.rows) + buckets + self.spells <= MOST_ENTRIES;
         is_narrow && self.excursions <= MOST_EXCURSIONS
     }
 }
@@ -153,6 +161,20 @@ mod tests {
     fn a_reading_counts_as_one_bucket_of_each_percentile() {
         let sql = "SELECT percentile_disc(value, 0.5) FROM readings WHERE value BETWEEN -500 AND 500";
         assert_eq!(taken(&layout_under(sql, 1, "10s", 5, 0), |_| 0), 200_000);
+    }
+
+    #[test]
+    fn a_batch_is_cut_short_by_the_rules_that_its_spells_may_explain() {
+        let mut layout = layout(1, "10s", 0, 10);
+        let group = |it: &Monitor| tiertrack_query::Unless {
+            rule: it.rule,
+            grace: 0,
+            at_most: 1000,
+            sensors: vec![0],
+            causes: vec![(0, it.predicate.clone())],
+        };
+        layout.site.unless = layout.monitors.iter().map(group).collect();
+        assert!((50_000..=100_000).contains(&taken(&layout, |_| 0)));
     }
 
     #[test]

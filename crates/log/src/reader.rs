@@ -5,15 +5,16 @@
 //! a reader that one overtakes fails, and never mixes two lines.
 
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use tiertrack_query::{Gap, Mark, Time, Tip, gone};
+use tiertrack_query::{Gap, Mark, Time, Tip, gone, work};
 
 use crate::checkpoint::Checkpoint;
 use crate::names::{Listing, SegmentId};
 use crate::search::Cache;
 use crate::segment::{Head, Segment};
-use crate::summary::{Summariser, Summary};
+use crate::summary::{Summariser, Summary, Times};
 use crate::{Damage, Disk, Fault, Scan, folder, length};
 
 #[derive(Clone)]
@@ -21,6 +22,8 @@ pub struct Reader {
     pub(crate) disk: Arc<dyn Disk>,
     /// The line, in order. A segment's *place* is its index here.
     segments: Arc<Vec<Arc<Entry>>>,
+    /// Of each block of segments, at the place of its middle. No two blocks share that.
+    blocks: Arc<Vec<OnceLock<Times>>>,
     /// It changes whenever a place may come to mean another segment.
     pub(crate) generation: u64,
     pub(crate) gaps: Arc<[Gap]>,
@@ -73,9 +76,10 @@ impl Reader {
             true => Ok(Entry::new(id, listing.has(&id.gap_marker()))),
             false => Err(Fault::Missing.at(&id.name(), 0)),
         };
-        let segments = Arc::new(listing.line().into_iter().map(entry).collect::<io::Result<_>>()?);
+        let segments: Arc<Vec<_>> = Arc::new(listing.line().into_iter().map(entry).collect::<io::Result<_>>()?);
         Ok(Reader {
             disk,
+            blocks: Arc::new(vec![OnceLock::new(); segments.len()]),
             segments,
             generation: 0,
             gaps: Arc::default(),
@@ -218,11 +222,13 @@ impl Reader {
 
     pub(crate) fn push(&mut self, id: SegmentId) {
         Arc::make_mut(&mut self.segments).push(Entry::new(id, false));
+        Arc::make_mut(&mut self.blocks).push(OnceLock::new());
     }
 
     pub(crate) fn set_line(&mut self, ids: Vec<SegmentId>) {
         let entry = |id| self.place_of(id).map_or_else(|_| Entry::new(id, false), |place| self.segments[place].clone());
         (self.segments, self.generation) = (Arc::new(ids.into_iter().map(entry).collect()), self.generation + 1);
+        self.blocks = Arc::new(vec![OnceLock::new(); self.len()]);
     }
 
     /// `None` if its head cannot be read.
@@ -250,6 +256,7 @@ impl Reader {
 
     /// Of any segment but the last.
     pub(crate) fn summary(&self, place: usize) -> io::Result<&Summary> {
+        work::count(1);
         let read = || match Head::read(&*self.disk, self.id(place))? {
             Head { summary: Some(summary), .. } => Ok(summary),
             Head { packed: true, checkpoint, .. } if !self.may_precede_gap(place) => {
@@ -258,6 +265,13 @@ impl Reader {
             _ => self.summarise(place),
         };
         get_or_read(&self.segments[place].summary, || read().map(Box::new)).map(|it| &**it)
+    }
+
+    /// Of a block of finished segments. Its length is a power of two, and divides its first place.
+    pub(crate) fn times_in(&self, block: Range<usize>) -> io::Result<&Times> {
+        work::count(1);
+        let read = || Ok(Times::of(&block.clone().map(|place| self.summary(place)).collect::<io::Result<Vec<_>>>()?));
+        get_or_read(&self.blocks[block.start.midpoint(block.end)], read)
     }
 
     fn summarise(&self, place: usize) -> io::Result<Summary> {

@@ -2,6 +2,7 @@
 //!
 //! A binary search finds the last checkpoint that is wholly older than the time, and that speaks for all before it. Of the later
 //! segments, the [summaries](crate::summary) say which could hold something nearer, and those are decoded, most promising first.
+//! A log of 400 days has 17,000 of them, so they are passed over in blocks, and a block is halved only if it could hold something nearer.
 //! Searches come by the thousand, next to each other, so what is decoded is kept until they stop.
 
 mod merged;
@@ -9,9 +10,10 @@ mod merged;
 use std::collections::{HashMap, VecDeque};
 use std::hash::Hash;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, MutexGuard};
 
-use tiertrack_query::{Logged, OwnTimeIndex, SensorNo, Side, Sought, Time, Tip};
+use tiertrack_query::{Logged, OwnTimeIndex, SensorNo, Side, Sought, Time, Tip, work};
 
 use self::merged::Merged;
 use crate::Reader;
@@ -26,6 +28,8 @@ const SINGLE_SENSORS: usize = 1 << 22;
 const LEAST_EXCERPT: usize = 4096;
 /// A sensor's readings are merged once a search finds so many segments that span its time.
 const MERGE_AT: usize = 4;
+/// Fewer segments are looked at one by one.
+const LEAST_BLOCK: usize = 8;
 /// In sensors, of 32 bytes each.
 const CHECKPOINTS: usize = 1 << 17;
 
@@ -127,6 +131,12 @@ impl<K: Copy + Eq + Hash, V: Clone, const MOST: usize> Bounded<K, V, MOST> {
     }
 }
 
+/// The longest block that these places begin with, up to that length, or else one segment.
+fn first_block(places: &Range<usize>, longest: usize) -> Range<usize> {
+    let length = 1 << places.len().min(longest).ilog2().min(places.start.trailing_zeros());
+    places.start..places.start + if length < LEAST_BLOCK { 1 } else { length }
+}
+
 impl Reader {
     /// The nearer of `nearest` and what the segments from `first` on hold, leaving out the last segment.
     pub(crate) fn search(
@@ -135,6 +145,7 @@ impl Reader {
         first: usize,
         mut nearest: Option<Logged>,
     ) -> io::Result<Option<Logged>> {
+        work::count(1);
         let older = self.last_segment_where(|start| {
             start.logged_at <= sought.after || (start.newest < Some(sought.time) && start.logged_at <= sought.to)
         })?;
@@ -151,29 +162,43 @@ impl Reader {
         let merged = if places.is_empty() { None } else { self.cache().merged.get(&key).cloned() };
         let (found, merged) = merged.and_then(|it| Some((it.answer(sought)?, it))).unzip();
         nearest = sought.nearer(nearest, found.flatten());
-        for place in places.filter(move |&place| merged.as_ref().is_none_or(|it| !it.has(place))) {
-            if distance(nearest) == 0 || self.start(place)?.logged_at > sought.to {
-                break;
-            }
-            match self.summary(place)?.distance(sought).filter(|&it| it < distance(nearest)) {
-                // None can be more promising than one that spans the time.
-                Some(..=1) => {
-                    nearest = sought.nearer(nearest, self.search_segment(place, sought, most)?);
-                    spanning.push(place);
+        let (mut places, mut longest) = (places, usize::MAX);
+        loop {
+            while !places.is_empty() && distance(nearest) > 0 {
+                let block = first_block(&places, longest);
+                let least = match block.len() {
+                    1 if merged.as_ref().is_some_and(|it| it.has(block.start)) => None,
+                    _ if self.start(block.start)?.logged_at > sought.to => break,
+                    1 => self.summary(block.start)?.distance(sought),
+                    // Damage is met only in a segment that is needed.
+                    _ => self.times_in(block.clone()).map_or(Some(0), |times| times.distance(sought)),
+                };
+                match least.filter(|&it| it < distance(nearest)) {
+                    Some(..=1) if block.len() > 1 => {
+                        longest = block.len() / 2;
+                        continue;
+                    }
+                    // None can be more promising than one that spans the time.
+                    Some(..=1) => {
+                        nearest = sought.nearer(nearest, self.search_segment(block.start, sought, most)?);
+                        spanning.push(block.start);
+                    }
+                    further => candidates.extend(further.map(|it| (it, block.start, block.end))),
                 }
-                further => candidates.extend(further.map(|it| (it, place))),
+                (places.start, longest) = (block.end, usize::MAX);
+            }
+            if spanning.len() >= MERGE_AT {
+                self.cache().merge(key, spanning.drain(..).map(|place| (place, self.id(place))));
+            }
+            let best = candidates.iter().copied().filter(|it| it.0 < distance(nearest)).min();
+            let Some((_, start, end)) = best else { return Ok(nearest) };
+            candidates.retain(|other| other.0 < distance(nearest) && other.1 != start);
+            (places, longest) = (start..end, (end - start) / 2);
+            if places.len() == 1 {
+                nearest = sought.nearer(nearest, self.search_segment(start, sought, most)?);
+                places.start = end;
             }
         }
-        if spanning.len() >= MERGE_AT {
-            self.cache().merge(key, spanning.into_iter().map(|place| (place, self.id(place))));
-        }
-        candidates.retain(|other| other.0 < distance(nearest));
-        while let Some(&(_, place)) = candidates.iter().min() {
-            nearest = sought.nearer(nearest, self.search_segment(place, sought, most)?);
-            let limit = distance(nearest);
-            candidates.retain(|other| other.0 < limit && other.1 != place);
-        }
-        Ok(nearest)
     }
 
     pub(crate) fn checkpoint(&self, place: usize) -> io::Result<Arc<Tip>> {
@@ -197,7 +222,9 @@ impl Reader {
         let mut index = OwnTimeIndex::default();
         index.add(&batches);
         index.shrink_to_fit();
-        Ok((index, batches.iter().map(|batch| batch.len()).sum()))
+        let count = batches.iter().map(|batch| batch.len()).sum();
+        work::count(count);
+        Ok((index, count))
     }
 
     /// It keeps at `most` so many readings for the next search.

@@ -48,6 +48,21 @@ impl Summary {
     }
 }
 
+/// The own times that some segments have.
+#[derive(Clone)]
+pub struct Times(Vec<Span>);
+
+impl Times {
+    pub fn of(summaries: &[&Summary]) -> Times {
+        Times(cover(summaries.iter().flat_map(|it| &it.times).copied().collect(), MOST_TIME_SPANS))
+    }
+
+    /// As [`Summary::distance`].
+    pub fn distance(&self, sought: Sought) -> Option<u64> {
+        self.0.iter().filter_map(|it| sought.distance(it.0, it.1)).min()
+    }
+}
+
 pub struct Summariser {
     summary: Summary,
     /// By number, whether it has any reading.

@@ -77,6 +77,7 @@ mod stored;
 mod unless;
 mod utc;
 mod warnings;
+pub mod work;
 mod zone;
 
 pub use aggregate::*;

@@ -99,7 +99,11 @@ impl Comparing {
             Stage::Confirmed(start) => start <= self.doubted_at + READING_AHEAD,
             stage => matches!(
                 stage,
-                Stage::Found { .. } | Stage::Restated { .. } | Stage::Explained { .. } | Stage::ExplainedAtMost { .. }
+                Stage::Found { .. }
+                    | Stage::Restated { .. }
+                    | Stage::Explained { .. }
+                    | Stage::ExplainedAtMost { .. }
+                    | Stage::Likewise(_)
             ),
         };
         self.doubted.extend(is_doubtful.then_some(stay));

@@ -259,6 +259,7 @@ impl LocalExcursions {
             let record = Arc::make_mut(&mut progress.record);
             let is_news = match &news {
                 News::Event(_) => record.take((&self.name, depot), event, is_of_new_rule),
+                News::Spells(_, spells) => record.take_spells((&self.name, depot), event, spells),
                 News::Restatement(told) => record.restate((&self.name, depot), told, is_of_new_rule),
             };
             if is_news {

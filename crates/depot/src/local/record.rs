@@ -15,7 +15,7 @@ use tiertrack_protocol::share::Reach;
 use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_query::{
     ExcursionEvent, Extent, Extremes, Limit, Log, Logged, Millis, Restatement, RuleCaption, RuleId, RunEnd, Sensor,
-    SensorNo, Stage, Time, Tip, lag_of, lasted_to, sensor_in_ids,
+    SensorNo, Spells, Stage, Time, Tip, lag_of, lasted_to, sensor_in_ids,
 };
 
 pub(super) use self::adopting::RootsList;
@@ -224,6 +224,12 @@ impl Record {
         }
     }
 
+    /// As [`Record::take`], for those of a group's spells that bear on one sensor's excursions.
+    pub fn take_spells<L: Log>(&mut self, site: (&str, &Depot<L>), heading: ExcursionEvent, spells: &Spells) -> bool {
+        let stages = spells.bearing_on(self.of_stay(&site.1.numbering, &heading.sensor).map(|it| it.1.extent.start));
+        stages.into_iter().filter(|&stage| self.take(site, ExcursionEvent { stage, ..heading }, false)).count() > 0
+    }
+
     /// Returns whether it tells of a run that is not listed just so.
     pub fn take<L: Log>(
         &mut self,
@@ -265,6 +271,7 @@ impl Record {
             | Stage::Lag(_)
             | Stage::Restated { .. }
             | Stage::Run { .. }
+            | Stage::Likewise(_)
             | Stage::History
             | Stage::Belated => {
                 return false;
@@ -361,8 +368,9 @@ impl Record {
             depot.numbering.layout.site.rule(rule).is_none()
                 || depot.ends_of(rule, event.sensor)[0].is_some_and(|end| end < event.at)
         };
-        let versions = self.of_stay(&depot.numbering, &event.sensor).filter(move |it| Some(&it.1.rule.name) == name);
-        versions.map(|it| *it.0).filter(move |key| key.1 < event.rule && has_ended(key.1)).collect()
+        let earlier = |&no: &SensorNo| self.0.range((no, 0, Time::MIN)..(no, event.rule, Time::MIN));
+        let earlier = depot.numbering.relabels.stay(&event.sensor).iter().flat_map(earlier);
+        earlier.filter(|(key, it)| Some(&it.rule.name) == name && has_ended(key.1)).map(|it| *it.0).collect()
     }
 
     fn of_stay<'a>(

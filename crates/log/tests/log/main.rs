@@ -2,6 +2,7 @@
 
 mod compression;
 mod copies;
+mod costs;
 mod crashes;
 mod damage;
 mod faults;

@@ -87,7 +87,7 @@ pub fn are_sane_events(events: &[ExcursionEvent], cursor: Cursor, sensors: usize
                 [from, to, until].iter().all(|it| (0..2 * crate::END_OF_TIME).contains(it))
             }
             Stage::Lag(lag) => (0..crate::END_OF_TIME).contains(&lag),
-            Stage::Continuing | Stage::History | Stage::Belated => true,
+            Stage::Continuing | Stage::History | Stage::Belated | Stage::Likewise(_) => true,
         };
         is_reading
             && (-1..=cursor.time).contains(&event.at)

@@ -7,6 +7,7 @@ use super::mixer::context;
 
 const HISTORY: u8 = 20;
 const BELATED: u8 = 21;
+const LIKEWISE: u8 = 22;
 const PROOFS: [RunProof; 4] = [RunProof::Sure, RunProof::Thin, RunProof::IfListed, RunProof::IfLonger];
 
 /// Each happened a little before the cursor's `time`. Under one rule, runs are confirmed after much the same time, and at
@@ -41,6 +42,7 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             Stage::Continuing => (0, *at),
             Stage::History => (HISTORY, *at),
             Stage::Belated => (BELATED, *at),
+            Stage::Likewise(_) => (LIKEWISE, *at),
             Stage::Confirmed(start) => (1, start),
             Stage::Ended(end) => (2, end),
             Stage::Cut(end) => (3, end),
@@ -55,7 +57,7 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
         };
         coder.int(Field::Excursion, &[on(4), context!(on(4), *rule)], 0, &mut kind);
         let of_kind = |part: u8| [context!(on(part), kind), context!(on(part), kind, *rule)];
-        if !matches!(kind, 0 | HISTORY | BELATED) {
+        if !matches!(kind, 0 | HISTORY | BELATED | LIKEWISE) {
             coder.int(Field::Excursion, &of_kind(5), if is_history { last_when } else { *at }.into(), &mut when);
             last_when = when;
         }
@@ -82,11 +84,16 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
         if (11..17).contains(&kind) {
             coder.int(Field::Excursion, &of_kind(12), 0, &mut detail);
         }
+        let mut count = if let Stage::Likewise(count) = *stage { count } else { 0 };
+        if kind == LIKEWISE {
+            coder.int(Field::Excursion, &of_kind(12), 0, &mut count);
+        }
         let ends = [RunEnd::Open, RunEnd::At(end), RunEnd::Cut(end), RunEnd::After(end)];
         *stage = match kind {
             0 => Stage::Continuing,
             HISTORY => Stage::History,
             BELATED => Stage::Belated,
+            LIKEWISE => Stage::Likewise(count),
             1 => Stage::Confirmed(when),
             3 => Stage::Cut(when),
             4..8 => Stage::Found { start: when, end: ends[usize::from(kind - 4)] },

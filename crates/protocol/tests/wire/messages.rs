@@ -145,6 +145,7 @@ fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
             to,
             until
         }),
+        any::<u32>().prop_map(Stage::Likewise),
         any::<[u32; 3]>().prop_map(|it| Stage::Explained { from: it[0].into(), to: it[1].into(), until: it[2].into() }),
         (number!(i64), number!(i64), 0..4_usize, 0..5_usize).prop_map(|(start, end, kind, proof)| {
             use tiertrack_query::RunEnd::{After, At, Cut, Open};

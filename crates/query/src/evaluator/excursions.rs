@@ -37,7 +37,7 @@ pub use self::preview::Preview;
 pub use self::restatement::{Candidate, News, Placed, Proof, Restatement, Standing};
 pub use self::retelling::{as_repeatable, restated_afresh};
 pub(super) use self::search::RunSearch;
-pub use self::spells::{explain, explain_again, explained_with, lag_of, lasted_to};
+pub use self::spells::{Spells, explain, explain_again, explained_with, lag_of, lasted_to};
 use self::tracks::Tracks;
 pub use self::trial::{FoundRun, RuleTrial, RunFinder, SilentRun};
 use super::chains::STRETCH;
@@ -107,6 +107,8 @@ pub enum Stage {
     History,
     /// They are past the end of their rule in the log, and come from readings that a move had held up.
     Belated,
+    /// So many [`Stage::Explained`] of another sensor hold for this one too. They come just before it, but for others like it.
+    Likewise(u32),
 }
 
 impl Stage {

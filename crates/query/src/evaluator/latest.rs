@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,25 @@ pub(super) struct Latest {
 
 fn proves(time: Time, last: Logged, watch: &Watch) -> bool {
     last.time - time >= watch.held_for
+}
+
+/// The time of the newest of the `changed` readings in a range that fails a watch.
+fn last_failure(
+    (plan, watch): (&Plan, &Watch),
+    (series, changed): (&Series, &Changed),
+    times: RangeInclusive<Time>,
+) -> io::Result<Option<Time>> {
+    let predicate = plan.predicate(watch.predicate);
+    for (&time, &(reading, previous)) in changed.readings.range(times).rev() {
+        let passes = match predicate.is_apart_from_any() {
+            true => predicate.holds(reading, plan.seen_by(watch.predicate, series.before(time)?)),
+            false => predicate.holds(reading, previous),
+        };
+        if !passes {
+            return Ok(Some(time));
+        }
+    }
+    Ok(None)
 }
 
 /// Finds a [`Latest`] by going back through the log.
@@ -209,7 +229,19 @@ impl Latest {
                 continue;
             }
             let mut next = Some(newest);
-            *since = None;
+            // Of the run so far, only the readings that have changed need a look.
+            if let Some(first) = since.take().filter(|&first| first <= newest.time) {
+                if let Some(time) = last_failure((plan, watch), (series, changed), first..=newest.time)? {
+                    *since = if time < newest.time { series.after(time)?.map(|it| it.time) } else { None };
+                    continue;
+                } else if is_proved(Some(first))
+                    || !changed.readings.contains_key(&first) && !predicate.reads_previous()
+                {
+                    *since = Some(first);
+                    continue;
+                }
+                next = series.before(first + 1)?;
+            }
             while let Some(reading) = next {
                 let needs_previous = predicate.reads_previous()
                     || predicate.holds(reading, None::<Logged>) && !is_proved(Some(reading.time));

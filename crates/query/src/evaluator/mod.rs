@@ -30,9 +30,9 @@ pub use self::chains::STRETCH;
 use self::chains::last_late;
 pub use self::excursions::{
     CHECKPOINT, Candidate, EndedRuns, Events, ExcursionEvent, ExcursionFinder, Extent, Extremes, Follower, FoundRun,
-    News, Placed, Preview, Proof as RunProof, Restatement, RuleTrial, RunEnd, RunFinder, SilentRun, Stage, Standing,
-    Told, TrackId, Unread, Withdrawal, as_repeatable, explain, explain_again, explained_with, has_mark, lag_of,
-    lasted_to, marked, restated_afresh, withhold_ended,
+    News, Placed, Preview, Proof as RunProof, Restatement, RuleTrial, RunEnd, RunFinder, SilentRun, Spells, Stage,
+    Standing, Told, TrackId, Unread, Withdrawal, as_repeatable, explain, explain_again, explained_with, has_mark,
+    lag_of, lasted_to, marked, restated_afresh, withhold_ended,
 };
 pub use self::fill::{FillPass, Portion};
 use self::latest::{Latest, admitted};

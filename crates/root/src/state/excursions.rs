@@ -10,6 +10,8 @@ mod answers;
 mod any_order_tests;
 mod belated;
 mod comparing;
+#[cfg(test)]
+mod cost_tests;
 mod cuts;
 mod depot_notes;
 mod earlier_entries;
@@ -32,6 +34,7 @@ mod recalled;
 mod restating;
 mod suspended;
 mod unread;
+mod windows;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref};
@@ -41,7 +44,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
     DepotId, ExcursionEvent, Extremes, Limit, MAX_ENDED_RULES, Millis, News, Problems, Relabels, RuleId, RuleTerms,
-    SensorNo, Shared, Stage, Time, Withdrawal, has_mark,
+    SensorNo, Shared, Stage, Time, Withdrawal, has_mark, work,
 };
 
 pub(super) use self::earlier_entries::RecalledPages;
@@ -51,6 +54,8 @@ use self::owed::AlertHistory;
 pub use self::owed::{OwedPage, Pages};
 pub(super) use self::recalled::RecalledNotes;
 use self::suspended::Suspended;
+use self::windows::Windows;
+use super::ended_repeats::EndedRepeats;
 use super::fair_shares::Excess;
 use super::overlaps::Repeat;
 use super::paging::Outbox;
@@ -197,7 +202,7 @@ pub struct ExcursionRecord {
     #[serde(default)]
     notes_repaid_at: Shared<BTreeMap<DepotId, Mono>>,
     #[serde(default)]
-    maintenance: Shared<Vec<MaintenanceWindow>>,
+    maintenance: Shared<Windows>,
     /// By sensor, the notes that were made at depots on runs that are not listed.
     #[serde(default)]
     unmatched_notes: Shared<BTreeMap<String, Vec<(DepotId, DepotNote)>>>,
@@ -226,6 +231,7 @@ pub struct ExcursionRecord {
 
 impl ExcursionRecord {
     pub fn get(&self, id: ExcursionId) -> Option<&Excursion> {
+        work::count(1);
         self.pages.get(&id.start.div_euclid(PAGE))?.excursions.get(&id)
     }
 
@@ -288,6 +294,10 @@ impl ExcursionRecord {
 
     fn page(&mut self, id: ExcursionId) -> &mut Page {
         self.changes += 1;
+        self.page_at(id)
+    }
+
+    fn page_at(&mut self, id: ExcursionId) -> &mut Page {
         self.pages.entry(id.start.div_euclid(PAGE)).or_default()
     }
 
@@ -300,16 +310,19 @@ impl ExcursionRecord {
 
     /// For a change to what its page counts.
     fn recounting(&mut self, id: ExcursionId, change: impl FnOnce(&mut Excursion)) {
-        let page = self.page(id);
-        let mut excursion = page.remove(id).expect("only a listed excursion is amended");
+        let mut excursion = self.page(id).remove(id).expect("only a listed excursion is amended");
+        let was_withdrawn = excursion.is_withdrawn();
         change(&mut excursion);
-        page.insert(id, excursion);
+        if let Some(index) = self.by_sensor.get_mut().filter(|_| excursion.is_withdrawn() != was_withdrawn) {
+            index.insert(id, &excursion);
+        }
+        self.page_at(id).insert(id, excursion);
     }
 
     fn begin(&mut self, id: ExcursionId, excursion: Excursion) {
+        self.by_sensor.get_mut().into_iter().for_each(|index| index.insert(id, &excursion));
         self.page(id).insert(id, excursion);
         self.open.insert((id.depot, id.sensor, id.rule), id.start);
-        self.by_sensor.get_mut().into_iter().for_each(|index| index.insert(id));
         self.count += 1;
     }
 
@@ -330,8 +343,8 @@ impl ExcursionRecord {
             let place = self.place_of(id);
             self.widened.remove(&place);
             self.history.remove(&id);
-            self.by_sensor.get_mut().into_iter().for_each(|index| index.remove(id));
-            self.page(id).remove(id);
+            let dropped = self.page(id).remove(id);
+            self.by_sensor.get_mut().zip(dropped).into_iter().for_each(|(index, it)| index.remove(id, &it));
             self.outbox.forget(id);
             self.count -= 1;
         }
@@ -366,7 +379,7 @@ impl State {
         let mut followed = followed.chain(self.excursions.repeats.range(own).map(|it| it.0.1));
         let is_needed = !events.is_empty() || followed.any(|no| sensors[usize::from(no)].retired.is_some());
         let relabels = if is_needed { self.catalog.relabels_at(depot) } else { Relabels::default() };
-        let (report, mut ended_repeats) = (Report { depot, before, relabels: &relabels }, Vec::new());
+        let (report, mut ended_repeats) = (Report { depot, before, relabels: &relabels }, EndedRepeats::default());
         // The start of a run may yet move while its depot looks back, so no other is to be taken for its repeat.
         let looked_back = self.cursor(depot).looked_back();
         let is_final =
@@ -384,10 +397,12 @@ impl State {
             self.watch_imports(report, (news, is_history), &mut ended_repeats, |state, news, ended| match news {
                 News::Event(event) => state.take_event(report, event, ended),
                 News::Restatement(told) => state.take_restatement(report, told, ended),
+                News::Spells(heading, spells) => state.take_spells(report, heading, &spells, ended),
             });
         }
         self.cut_as_of_report(report, events);
         if !ended_repeats.is_empty() || !self.excursions.repeats.is_empty() {
+            let ended_repeats = ended_repeats.into_list();
             let ids = Vec::from_iter(ended_repeats.iter().map(|it| it.0));
             self.review_repeats((depot, &relabels), ended_repeats);
             ids.into_iter().for_each(|id| self.settle_import(id));

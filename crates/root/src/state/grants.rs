@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize, Serializer};
 use tiertrack_protocol::rebalance::Motion;
-use tiertrack_query::{Allowance, Cell, Shared};
-
-use super::work;
+use tiertrack_query::{Allowance, Cell, Shared, work};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Account {

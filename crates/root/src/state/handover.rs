@@ -7,12 +7,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_query::{Cell, DepotId, Every, Fold, HubId, Key, MeasureNo, Span, Spans, Time};
+use tiertrack_query::{Cell, DepotId, Every, Fold, HubId, Key, MeasureNo, Span, Spans, Time, work};
 
+use super::State;
 use super::ledger::clamped;
 use super::revisions::CONFIGS_AT_ONCE;
 use super::rows::merge_parts;
-use super::{State, work};
 use tiertrack_protocol::Changes;
 use tiertrack_protocol::message::{Adoption, CohortId, Home, Place, ProcessId, RootToHub, Verdict};
 use tiertrack_protocol::time::Duration;

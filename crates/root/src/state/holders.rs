@@ -8,9 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tiertrack_protocol::message::CohortId;
-use tiertrack_query::{DepotId, Shared};
-
-use super::work;
+use tiertrack_query::{DepotId, Shared, work};
 
 /// A smaller set is counted afresh each time.
 const LEAST_KEPT: usize = 4;

@@ -123,7 +123,7 @@ impl Page {
 
     fn unpack(bytes: &[u8]) -> BTreeMap<u32, Span> {
         let spans = BTreeMap::from_iter(Page::rows(bytes));
-        super::work::count(spans.len());
+        tiertrack_query::work::count(spans.len());
         spans
     }
 
@@ -285,11 +285,11 @@ mod tests {
         (0..3000).rev().for_each(|group| ledger.add(cell(group), 0, Fold::Sum, Span::exact(group.into())));
         ledger.pages.values_mut().for_each(Page::close);
         ledger.add(cell(700), 0, Fold::Sum, Span::exact(1));
-        assert_eq!(crate::state::work::take(), MOST_IN_PAGE as usize);
+        assert_eq!(tiertrack_query::work::take(), MOST_IN_PAGE as usize);
         assert_eq!(ledger.get(Key { id: cell(700), window: Some(0) }), Some(Span::exact(701)));
         let mut found = Vec::new();
         ledger.page(0, 0).unwrap().each_of(&[5, 6, 700, 3000], &mut |group, span| found.push((group, span.low)));
-        assert_eq!((found, crate::state::work::take()), (vec![(5, 5), (6, 6), (700, 701)], 256 + 3000 % 256));
+        assert_eq!((found, tiertrack_query::work::take()), (vec![(5, 5), (6, 6), (700, 701)], 256 + 3000 % 256));
         let expected = (0..3000).map(|group| (group, Span::exact(i128::from(group) + i128::from(group == 700))));
         assert_eq!(*ledger.page(0, 0).unwrap().spans(), expected.collect());
     }

@@ -43,6 +43,7 @@ pub(super) mod derived;
 mod digest;
 mod doubts;
 mod earlier;
+mod ended_repeats;
 mod estimate;
 mod excursion_ids;
 pub(super) mod excursions;
@@ -91,7 +92,6 @@ pub(super) mod upgrade;
 pub(super) mod vault;
 mod vetting;
 mod warrants;
-mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
 

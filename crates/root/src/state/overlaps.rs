@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, ExcursionEvent, Extent, Extremes, Relabels, RuleId, RunEnd, SensorNo, Stage, Time};
 
 use super::State;
+use super::ended_repeats::{EndedRepeat, EndedRepeats};
 use super::excursions::{ExcursionId, ExcursionRecord};
 
 /// A run in progress that is listed under another rule of the same name.
@@ -55,9 +56,6 @@ impl Repeat {
         ExcursionId { start: self.widened_to.unwrap_or(id.start), ..id }
     }
 }
-
-/// One that has ended in the report in hand, with its end and whether that was a cut.
-pub(super) type EndedRepeat = (ExcursionId, Repeat, Time, bool);
 
 impl ExcursionRecord {
     pub(super) fn take_repeats(&mut self, depot: DepotId) -> Vec<(ExcursionId, Repeat)> {
@@ -131,7 +129,7 @@ impl State {
     }
 
     /// Takes a run that is over. It is left for the end of the report if it `may_change` within that, or if its explanation matters.
-    pub(super) fn list_ended_run(&mut self, run: EndedRepeat, may_change: bool, ended: &mut Vec<EndedRepeat>) {
+    pub(super) fn list_ended_run(&mut self, run: EndedRepeat, may_change: bool, ended: &mut EndedRepeats) {
         match may_change || !self.twins_paging_otherwise(run.1.place(run.0), run.2).is_empty() {
             true => ended.push(run),
             false => self.list_unless_repeat(run),
@@ -144,7 +142,7 @@ impl State {
         (depot, numbers): (DepotId, &[SensorNo]),
         event: ExcursionEvent,
         limit: Time,
-        ended: &mut Vec<EndedRepeat>,
+        ended: &mut EndedRepeats,
     ) -> bool {
         let ExcursionEvent { rule, stage, extremes, .. } = event;
         let repeat = numbers.iter().find_map(|&no| Some((no, *self.excursions.repeats.get(&(depot, no, rule))?)));

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-use super::work;
+use tiertrack_query::work;
 
 const PAGE: usize = 64;
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ExcursionEvent, Extent, Extremes, RunEnd, Stage, Withdrawal};
+use super::{ExcursionEvent, Extent, Extremes, RunEnd, Spells, Stage, Withdrawal};
 use crate::{RuleId, SensorNo, Time};
 
 /// What a restated run's own readings show.
@@ -76,12 +76,16 @@ pub struct Placed {
 pub enum News {
     Event(ExcursionEvent),
     Restatement(Restatement),
+    /// A [`Stage::Likewise`], and what it stands for.
+    Spells(ExcursionEvent, Spells),
 }
 
 impl News {
     pub fn first(&self) -> &ExcursionEvent {
         match self {
-            News::Event(event) | News::Restatement(Restatement { heading: event, .. }) => event,
+            News::Event(event) | News::Spells(event, _) | News::Restatement(Restatement { heading: event, .. }) => {
+                event
+            }
         }
     }
 
@@ -99,6 +103,19 @@ impl News {
                     if (it.heading.rule, it.heading.at) == (rule, at) && it.has_room_for(start, end) =>
                 {
                     it.runs.push(ToldRun { sensor, start, end, proof, extremes })
+                }
+                (Stage::Likewise(_), Some(News::Spells(last, spells)))
+                    if (last.rule, last.at, last.stage) == (rule, at, stage) =>
+                {
+                    let spells = spells.clone();
+                    all.push(News::Spells(event, spells))
+                }
+                (Stage::Likewise(count), _) => {
+                    if let Some((sensor, spells)) = Spells::take_last(&mut all, event, count as usize) {
+                        all.extend(
+                            [ExcursionEvent { sensor, ..event }, event].map(|it| News::Spells(it, spells.clone())),
+                        );
+                    }
                 }
                 // No depot sends one by itself.
                 (Stage::Run { .. }, _) => {}

@@ -15,14 +15,21 @@
 //! A spell whose start has left the log explains nothing new. But it may have explained something before, so its end is still told, as a limit.
 //! That is so even while another such spell goes on, since that one may have begun too late.
 
+mod shared;
+mod walks;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
+pub use self::shared::Spells;
+use self::walks::{Ask, covers, earliest_starts};
 use super::late::unless_gone;
 use super::{ExcursionEvent, Stage};
 use crate::evaluator::series::{Numbered, Series};
-use crate::{Layout, Log, Logged, Millis, Monitor, Profile, Record, Relabels, Replayed, SensorNo, Time, Tip, Unless};
+use crate::{
+    Layout, Log, Logged, Millis, Monitor, Predicate, Profile, Record, Relabels, Replayed, SensorNo, Time, Tip, Unless,
+};
 
 /// A sensor is silent after this long without a reading, beyond what its profile allows.
 const SILENT_AFTER: Millis = 10_000;
@@ -38,7 +45,7 @@ pub fn explain(
     (after, to): (Time, Time),
     events: &[ExcursionEvent],
 ) -> io::Result<Vec<ExcursionEvent>> {
-    let groups = Vec::from_iter(layout.site.unless.iter().map(|unless| Group { log, layout, relabels, unless }));
+    let groups = Vec::from_iter(layout.site.unless.iter().map(|unless| Group::new(log, (layout, relabels), unless)));
     if groups.is_empty() {
         return Ok(Vec::new());
     }
@@ -49,9 +56,28 @@ pub fn explain(
         }
     }
     let (before, tip) = (unless_gone(log.tip_at(after))?, unless_gone(log.tip_at(to))?.unwrap_or_default());
-    let mut news = Vec::new();
-    for (group, turns) in groups.iter().zip(turns((log, &tip), &groups, (after, to))?) {
-        let &Unless { rule, at_most, ref sensors, .. } = group.unless;
+    let turns = turns((log, &tip), &groups, (after, to))?;
+    let changed = changed_starts(&groups, turns, (before.as_ref(), after))?;
+    let starts_of = |group: &Group| {
+        let Unless { rule, sensors, .. } = group.unless;
+        Vec::from_iter(
+            sensors.iter().flat_map(|&no| starts.get(&(*rule, no)).into_iter().flatten().map(move |&it| (no, it))),
+        )
+    };
+    let starts = Vec::from_iter(groups.iter().map(starts_of));
+    let listed =
+        groups.iter().zip(&starts).map(|(group, own)| joined(own.iter().map(|it| (it.1, it.1)), group.unless.reach()));
+    let ranges = Vec::from_iter(changed.into_iter().zip(listed));
+    let asks = groups.iter().zip(&ranges).flat_map(|(group, (changed, listed))| {
+        let asks = changed.iter().flat_map(|&it| [(it, to), (it, after)]).chain(listed.iter().map(|&it| (it, to)));
+        asks.map(move |(starts, logged_by)| Ask { group, starts, logged_by })
+    });
+    let found = covers(&Vec::from_iter(asks), &|_| Vec::new())?;
+    let (mut found, mut news) = (&found[..], Vec::new());
+    for ((group, (changed, listed)), starts) in groups.iter().zip(ranges).zip(starts) {
+        let &Unless { rule, ref sensors, .. } = group.unless;
+        let mut next = |count| found.split_off(..count).expect("each range has been asked for");
+        let (of_changed, of_listed) = (next(2 * changed.len()), next(listed.len()));
         let event = |sensor, stage| ExcursionEvent { rule, sensor, at: to, stage, extremes: None };
         let mut explained = BTreeSet::new();
         let mut tell = |sensor, stage| {
@@ -59,24 +85,20 @@ pub fn explain(
             news.push(event(sensor, stage));
         };
         group.uploads(&tip, after).for_each(|it| tell(it.sensor, Stage::UploadedTo(it.time)));
-        // So a sensor that flaps faster than the rule's `for` causes no events.
-        let last_listed = before.as_ref().map_or(Time::MAX, |before| group.last_listed(before, after));
-        let ranges = turns.iter().map(|time| (time - at_most, last_listed.min(time + group.unless.reach())));
-        for range in joined(ranges.filter(|range| range.0 <= range.1), 0) {
-            let (new, old) = (group.covers(range, to)?, group.covers(range, after)?);
-            let changes = new.sure.changes_from(&old.sure, range);
-            let limits = new.limits_since(&old, range).into_iter().filter(|it| !changes.contains(it));
-            let limits = limits.map(|(from, to, until)| Stage::ExplainedAtMost { from, to, until });
-            for stage in limits.chain(changes.iter().map(|&(from, to, until)| Stage::Explained { from, to, until })) {
-                sensors.iter().for_each(|&sensor| tell(sensor, stage));
+        let mut changes = Vec::new();
+        for (range, [new, old]) in changed.into_iter().zip(of_changed.as_chunks().0) {
+            let own = new.sure.changes_from(&old.sure, range);
+            for (from, to, until) in
+                new.limits_since(old, range).into_iter().filter(|it| own.binary_search(it).is_err())
+            {
+                sensors.iter().for_each(|&sensor| tell(sensor, Stage::ExplainedAtMost { from, to, until }));
             }
+            changes.extend(own);
         }
-        for (&sensor, starts) in sensors.iter().filter_map(|no| Some((no, starts.get(&(rule, *no))?))) {
-            for (first, last) in joined(starts.iter().map(|&start| (start, start)), group.unless.reach()) {
-                let cover = group.covers((first, last), to)?.sure;
-                for &start in starts.range(first..=last).filter(|&&start| cover.explains(start).is_some()) {
-                    tell(sensor, Stage::Explained { from: start, to: start, until: cover.until(start) });
-                }
+        Spells::told_to(sensors, &changes).into_iter().for_each(|(sensor, stage)| tell(sensor, stage));
+        for (sensor, start) in starts {
+            if let Some(until) = of_listed[listed.partition_point(|it| it.1 < start)].sure.explains(start) {
+                tell(sensor, Stage::Explained { from: start, to: start, until });
             }
         }
         for (sensor, last) in group.sensors_that_may_run(&tip) {
@@ -88,6 +110,29 @@ pub fn explain(
     Ok(news)
 }
 
+/// For each group, the ranges of listed starts whose times its `turns` may have changed, since the log was at this tip and time.
+fn changed_starts(
+    groups: &[Group],
+    turns: Vec<BTreeSet<(SensorNo, Time)>>,
+    (tip, after): (Option<&Tip>, Time),
+) -> io::Result<Vec<Vec<(Time, Time)>>> {
+    let (newest, mut firsts, mut lasts) =
+        (tip.and_then(Tip::newest).unwrap_or(after).max(after), Vec::new(), Vec::new());
+    for (place, (group, turns)) in groups.iter().zip(turns).enumerate().filter(|it| !it.1.1.is_empty()) {
+        // So a sensor that flaps faster than the rule's `for` causes no events.
+        let last_listed = tip.map_or(Time::MAX, |tip| group.last_listed(tip, newest));
+        for own in Vec::from_iter(turns).chunk_by(|a, b| a.0 == b.0 && b.1 <= a.1 + group.unless.at_most) {
+            firsts.push((group, own[0].0, own[0].1));
+            lasts.push((place, last_listed.min(own[own.len() - 1].1 + group.unless.reach())));
+        }
+    }
+    let mut ranges = vec![Vec::new(); groups.len()];
+    for (from, (place, to)) in earliest_starts(&firsts, after)?.into_iter().zip(lasts) {
+        ranges[place].extend((from <= to).then_some((from, to)));
+    }
+    Ok(groups.iter().zip(ranges).map(|(group, own)| joined(own.into_iter(), group.unless.at_most)).collect())
+}
+
 /// Until when a sensor's excursion with this start would be explained, if each cause's `later` readings were logged too. Those are
 /// in order, and newer than any that it has in the log.
 pub fn explained_with(
@@ -96,8 +141,8 @@ pub fn explained_with(
     (unless, start): (&Unless, Time),
     (logged_by, later): (Time, &dyn Fn(SensorNo) -> Vec<Logged>),
 ) -> io::Result<Option<Time>> {
-    let covers = Group { log, layout, relabels, unless }.covers_with((start, start), logged_by, later)?;
-    Ok(covers.sure.explains(start))
+    let group = &Group::new(log, (layout, relabels), unless);
+    Ok(covers(&[Ask { group, starts: (start, start), logged_by }], later)?[0].sure.explains(start))
 }
 
 /// How far a sensor's clock is behind log time, to go by its newest reading. One that is fast, as it can be by a minute, has none.
@@ -112,26 +157,36 @@ pub fn lasted_to(profile: Profile, now: Time, read_to: Time) -> Time {
     profile.uploads_every.map_or(now, |wait| now - wait - SILENT_AFTER).max(read_to)
 }
 
-/// For each group, the times of the readings at which a step may have begun, ended or moved a spell.
-fn turns((log, tip): (&dyn Log, &Tip), groups: &[Group], (after, to): (Time, Time)) -> io::Result<Vec<BTreeSet<Time>>> {
+/// For each group, the times of the readings at which a step may have begun, ended or moved a spell. Each has the first number of its cause's stay.
+fn turns(
+    (log, tip): (&dyn Log, &Tip),
+    groups: &[Group],
+    (after, to): (Time, Time),
+) -> io::Result<Vec<BTreeSet<(SensorNo, Time)>>> {
     let (mut turns, mut by_cause) = (vec![BTreeSet::new(); groups.len()], BTreeMap::<_, Vec<_>>::new());
     for (place, group) in groups.iter().enumerate() {
-        group.stays().into_iter().flatten().for_each(|&no| by_cause.entry(no).or_default().push(place));
+        group.stays.iter().copied().flatten().for_each(|&no| by_cause.entry(no).or_default().push(place));
     }
     let places = |sensor| by_cause.get(&sensor).into_iter().flatten().copied();
+    let mut turn =
+        |place: usize, sensor: SensorNo, time| _ = turns[place].insert((groups[place].relabels.stay(&sensor)[0], time));
     let mut given_a_previous = BTreeSet::new();
     unless_gone(log.replay_all(after.min(to), to, &mut |logged_at, batch, records| {
         for &Replayed { reading, previous } in batch {
             for place in places(reading.sensor) {
                 if !previous.is_some_and(|it| groups[place].is_steady(it, Numbered::new(reading, logged_at))) {
-                    turns[place].extend(previous.map(|it| it.time).into_iter().chain([reading.time]));
+                    previous
+                        .map(|it| it.time)
+                        .into_iter()
+                        .chain([reading.time])
+                        .for_each(|time| turn(place, reading.sensor, time));
                 }
             }
         }
         for record in records {
             let &Record::Late { reading, before, after } = record else { continue };
             let times = before.into_iter().chain([reading, after]).map(|it| it.time);
-            places(reading.sensor).for_each(|place| turns[place].extend(times.clone()));
+            places(reading.sensor).for_each(|place| times.clone().for_each(|time| turn(place, reading.sensor, time)));
             let may_turn = |&place: &usize| groups[place].stay_reads_previous(reading.sensor);
             given_a_previous.extend(places(reading.sensor).filter(may_turn).map(|it| (it, reading.sensor, after.time)));
         }
@@ -140,12 +195,13 @@ fn turns((log, tip): (&dyn Log, &Tip), groups: &[Group], (after, to): (Time, Tim
     // Such a reading may have joined a spell or left one, and the next then ceases to begin its own, or begins one.
     for (place, sensor, time) in given_a_previous {
         let next = unless_gone(Series::new(log, groups[place].relabels.stay(&sensor), to).after(time))?;
-        turns[place].extend(next.flatten().map(|it| it.time));
+        next.flatten().into_iter().for_each(|it| turn(place, sensor, it.time));
     }
     for (sensor, last) in by_cause.keys().filter_map(|&no| Some((no, tip.last_of(no)?))) {
         for place in places(sensor).filter(|&place| groups[place].may_hold(sensor, last)) {
-            let falls_silent = (after..to).contains(&(last.logged_at + groups[place].silent_after(sensor)));
-            turns[place].extend(falls_silent.then_some(last.time));
+            if (after..to).contains(&(last.logged_at + groups[place].silent_after(sensor))) {
+                turn(place, sensor, last.time);
+            }
         }
     }
     Ok(turns)
@@ -158,25 +214,35 @@ pub fn explain_again(
     at: Time,
     events: &[ExcursionEvent],
 ) -> io::Result<Vec<ExcursionEvent>> {
-    let mut news = Vec::new();
-    for unless in &layout.site.unless {
+    let (mut groups, mut news) = (Vec::new(), Vec::new());
+    for unless in layout.site.unless.iter().filter(|_| !events.is_empty()) {
         let own = events.iter().filter(|it| it.rule == unless.rule && unless.sensors.contains(&it.sensor));
-        for (sensor, range) in BTreeSet::from_iter(own.filter_map(|it| Some((it.sensor, it.stage.starts()?)))) {
-            let cover = Group { log, layout, relabels, unless }.covers(range, at)?.sure;
+        let own = BTreeSet::from_iter(own.filter_map(|it| Some((it.sensor, it.stage.starts()?))));
+        let ranges = joined(own.iter().map(|it| it.1), unless.reach());
+        groups.push((Group::new(log, (layout, relabels), unless), own, ranges));
+    }
+    let asks = groups
+        .iter()
+        .flat_map(|(group, _, ranges)| ranges.iter().map(move |&starts| Ask { group, starts, logged_by: at }));
+    let (found, mut first) = (covers(&Vec::from_iter(asks), &|_| Vec::new())?, 0);
+    for (Group { unless, .. }, own, ranges) in &groups {
+        for &(sensor, range) in own {
+            let cover = &found[first + ranges.partition_point(|it| it.1 < range.0)].sure;
             let stages = cover.changes_from(&Cover(Vec::new()), range).into_iter();
             let stages = stages.map(|(from, to, until)| Stage::Explained { from, to, until });
             news.extend(stages.map(|stage| ExcursionEvent { rule: unless.rule, sensor, at, stage, extremes: None }));
         }
+        first += ranges.len();
     }
     Ok(news)
 }
 
-/// Joins ranges that are in order, wherever they are no further `apart` than that.
+/// Sorts ranges, and joins them wherever they are no further `apart` than that.
 fn joined(ranges: impl Iterator<Item = (Time, Time)>, apart: Millis) -> Vec<(Time, Time)> {
     let mut all = Vec::<(Time, Time)>::new();
-    for (from, to) in ranges {
+    for (from, to) in BTreeSet::from_iter(ranges) {
         match all.last_mut().filter(|last| from <= last.1 + apart) {
-            Some(last) => last.1 = to,
+            Some(last) => last.1 = last.1.max(to),
             None => all.push((from, to)),
         }
     }
@@ -188,11 +254,22 @@ struct Group<'a> {
     layout: &'a Layout,
     relabels: &'a Relabels,
     unless: &'a Unless,
+    /// In order of their numbers.
+    causes: Vec<&'a (SensorNo, Predicate)>,
+    stays: BTreeSet<&'a [SensorNo]>,
 }
 
 impl<'a> Group<'a> {
-    fn stays(&self) -> BTreeSet<&'a [SensorNo]> {
-        self.unless.causes.iter().map(|(no, _)| self.relabels.stay(no)).collect()
+    fn new(log: &'a dyn Log, (layout, relabels): (&'a Layout, &'a Relabels), unless: &'a Unless) -> Group<'a> {
+        let mut causes = Vec::from_iter(&unless.causes);
+        causes.sort_by_key(|it| it.0);
+        let stays = unless.causes.iter().map(|(no, _)| relabels.stay(no)).collect();
+        Group { log, layout, relabels, unless, causes, stays }
+    }
+
+    fn conditions(&self, sensor: SensorNo) -> impl Iterator<Item = &Predicate> {
+        let from_first = self.causes[self.causes.partition_point(|it| it.0 < sensor)..].iter();
+        from_first.take_while(move |it| it.0 == sensor).map(|it| &it.1)
     }
 
     fn profile(&self, sensor: SensorNo) -> Profile {
@@ -203,14 +280,15 @@ impl<'a> Group<'a> {
         self.layout.monitors.iter().filter(|it| it.rule == self.unless.rule)
     }
 
-    /// No later start can have been listed by this log time, whose `tip` that is. With a period, one reading is enough for an excursion.
-    fn last_listed(&self, tip: &Tip, time: Time) -> Time {
+    /// No later start can have been listed at this `tip`, whose readings and log time reach to `newest`. With a period, one reading is
+    /// enough for an excursion.
+    fn last_listed(&self, tip: &Tip, newest: Time) -> Time {
         let held_for = self.monitors().next().map_or(0, |it| it.terms.held_for);
         let have_periods_changed = self.monitors().any(|it| !it.period_changes.is_empty());
         let periodic =
             self.unless.sensors.iter().filter(|&&no| have_periods_changed || self.profile(no).period.is_some());
         let lasts = periodic.filter_map(|&no| tip.last_of(no)).map(|it| it.time);
-        lasts.fold(tip.newest().unwrap_or(time).max(time) - held_for, Time::max)
+        lasts.fold(newest - held_for, Time::max)
     }
 
     /// Each sensor with its newest reading, unless that shows that no run is open.
@@ -235,12 +313,11 @@ impl<'a> Group<'a> {
     }
 
     fn holds(&self, Numbered { sensor, logged }: Numbered, previous: Option<Logged>) -> bool {
-        let mut own = self.unless.causes.iter().filter(|it| it.0 == sensor);
-        own.any(|it| it.1.holds(logged, previous))
+        self.conditions(sensor).any(|it| it.holds(logged, previous))
     }
 
     fn reads_previous(&self, sensor: SensorNo) -> bool {
-        self.unless.causes.iter().any(|it| it.0 == sensor && it.1.reads_previous())
+        self.conditions(sensor).any(Predicate::reads_previous)
     }
 
     fn stay_reads_previous(&self, sensor: SensorNo) -> bool {
@@ -269,67 +346,6 @@ impl<'a> Group<'a> {
             }
         }
     }
-
-    /// They are right for the starts in this range, over what was logged by that time.
-    fn covers(&self, starts: (Time, Time), logged_by: Time) -> io::Result<Covers> {
-        self.covers_with(starts, logged_by, &|_| Vec::new())
-    }
-
-    fn covers_with(
-        &self,
-        (from, to): (Time, Time),
-        logged_by: Time,
-        later: &dyn Fn(SensorNo) -> Vec<Logged>,
-    ) -> io::Result<Covers> {
-        let (&Unless { grace, at_most, .. }, mut sure, mut doubtful) = (self.unless, Vec::new(), Vec::new());
-        for stay in self.stays() {
-            let (mut readings, is_from_first) =
-                around(&Series::new(self.log, stay, logged_by), (from - self.unless.reach(), to + at_most))?;
-            if let Some(&sensor) = stay.last().filter(|_| readings.last().is_none_or(|it| it.time <= to + at_most)) {
-                readings.extend(later(sensor).into_iter().map(|logged| Numbered { sensor, logged }));
-            }
-            // A spell that was going on at the first of these may be any age.
-            let (mut spell, mut longest) = ((!is_from_first).then_some(LONG_AGO), None);
-            for (place, &reading) in readings.iter().enumerate() {
-                let previous = place.checked_sub(1).map(|place| readings[place].logged);
-                let is_in_doubt = place == 0 && !is_from_first && self.reads_previous(reading.sensor);
-                let end = if !self.holds(reading, previous) && !is_in_doubt {
-                    Some(reading.time)
-                } else {
-                    spell = spell.or(Some(reading.time));
-                    let next = readings.get(place + 1);
-                    let silence = reading.time + self.silent_after(reading.sensor);
-                    let end = self.was_silent(reading, next, logged_by).then_some(silence);
-                    end.or(next.is_none().then_some(Time::MAX))
-                };
-                if let Some((end, start)) = end.and_then(|end| Some((end, spell.take()?))) {
-                    sure.push((start, end.min(start + at_most) + grace));
-                    let until = end.min(readings[0].time + at_most) + grace;
-                    longest = longest.or((start == LONG_AGO && from <= until).then_some(until));
-                }
-            }
-            doubtful.push(longest);
-        }
-        Ok(Covers { sure: Cover::of(sure), doubtful })
-    }
-}
-
-/// A stay's readings in a range and the nearest beyond it, as far as the log has them, and whether they begin with its very first.
-fn around(series: &Series, (from, to): (Time, Time)) -> io::Result<(Vec<Numbered>, bool)> {
-    let (mut readings, mut time) = (Vec::from_iter(unless_gone(series.after(to))?.flatten()), to + 1);
-    // The second that is before the range is the first's `previous`.
-    let is_enough = |readings: &[Numbered]| readings.iter().nth_back(1).is_some_and(|it| it.time < from);
-    let is_from_first = loop {
-        match if is_enough(&readings) { None } else { unless_gone(series.before(time))? } {
-            Some(Some(reading)) => {
-                time = reading.time;
-                readings.push(reading);
-            }
-            nothing => break nothing.is_some(),
-        }
-    };
-    readings.reverse();
-    Ok((readings, is_from_first))
 }
 
 struct Covers {

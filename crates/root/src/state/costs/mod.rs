@@ -4,9 +4,9 @@ mod rig;
 
 use tiertrack_protocol::message::{HubReport, HubToRoot};
 use tiertrack_protocol::{Split, Tuning};
+use tiertrack_query::work;
 
 use self::rig::Rig;
-use super::work;
 use crate::LinkEvent;
 
 /// The first four hubs have 20 depots each. The fifth has 400, and then ten times as many. `story` returns the work that matters.

@@ -9,10 +9,9 @@ use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::TICK;
 use tiertrack_protocol::{Cursor, Tuning};
 use tiertrack_query::{
-    Catalog, DepotId, Fleet, FleetDepot, FleetHub, FleetSensor, HubId, Key, Mark, Span, Spans, Time,
+    Catalog, DepotId, Fleet, FleetDepot, FleetHub, FleetSensor, HubId, Key, Mark, Span, Spans, Time, work,
 };
 
-use crate::state::work;
 use crate::{Command, Forwarded, LeaderClock, LinkEvent, State};
 
 const START: Time = 1_800_000_000_000;

@@ -5,7 +5,8 @@ use tiertrack_query::{ExcursionEvent, Extremes, Restatement, RunEnd, SensorNo, S
 use super::merging::Run;
 use super::{ExcursionId, Report};
 use crate::State;
-use crate::state::overlaps::{EndedRepeat, Repeat};
+use crate::state::ended_repeats::{EndedRepeat, EndedRepeats};
+use crate::state::overlaps::Repeat;
 
 impl State {
     /// What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
@@ -37,7 +38,7 @@ impl State {
         RunEnd::Cut(self.or_by_rule(id, self.excursions.retired_at.get(&(depot, last)).map_or(at, |&it| it)))
     }
 
-    pub(super) fn take_event(&mut self, report: Report, event: ExcursionEvent, ended_repeats: &mut Vec<EndedRepeat>) {
+    pub(super) fn take_event(&mut self, report: Report, event: ExcursionEvent, ended_repeats: &mut EndedRepeats) {
         let Report { depot, before, relabels } = report;
         self.cut_before_later_run(report, event);
         // An end that a look back tells again may fall within a later excursion. Its own run has been found with these extremes.
@@ -89,11 +90,12 @@ impl State {
         let open = numbers.iter().find_map(open_as);
         if let Some(run) = run {
             // Late readings may find a part of a repeat that has just ended. The id is to be that of the whole, as it is at the depot.
-            let has_part = |(id, _, end, is_cut): &mut EndedRepeat| {
-                let is_within = (id.start + 1..*end).contains(&run.id.start) && run.end.ending().is_some();
-                id.rule == rule_id && numbers.contains(&id.sensor) && is_within && !*is_cut
+            let has_part = |&(id, _, end, is_cut): &EndedRepeat| {
+                (id.start + 1..end).contains(&run.id.start) && run.end.ending().is_some() && !is_cut
             };
-            ended_repeats.extract_if(.., has_part).for_each(|repeat| self.list_unless_repeat(repeat));
+            for repeat in ended_repeats.take_near(rule_id, numbers, run.id.start..run.id.start + 1, has_part) {
+                self.list_unless_repeat(repeat);
+            }
             if matches!(stage, Stage::Confirmed(_)) && at > before.time && before.looking_back.is_none() {
                 self.cut_before_resumed_run(run);
             }

@@ -6,15 +6,15 @@
 
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::STALE_AFTER;
-use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Millis, RuleId, RunEnd, Stage, Time, lasted_to};
+use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Millis, RuleId, RunEnd, Spells, Stage, Time, lasted_to};
 
 use super::merging::Run;
 use super::{ExcursionId, Report};
 use crate::State;
-use crate::state::overlaps::EndedRepeat;
+use crate::state::ended_repeats::EndedRepeats;
 
 impl State {
-    pub(super) fn take_explanation(&mut self, report: Report, event: ExcursionEvent, ended: &mut [EndedRepeat]) {
+    pub(super) fn take_explanation(&mut self, report: Report, event: ExcursionEvent, ended: &mut EndedRepeats) {
         let (ExcursionEvent { rule, sensor, stage, .. }, depot) = (event, report.depot);
         let (Stage::Explained { from, to, .. } | Stage::ExplainedAtMost { from, to, .. }) = stage else { return };
         let id = ExcursionId { start: from, depot, sensor, rule };
@@ -51,9 +51,41 @@ impl State {
             let Some(stage) = (if is_of_unit(sensor) { Some(stage) } else { stage.for_another_unit(true) }) else {
                 continue;
             };
-            let is_own = |it: &&mut EndedRepeat| (it.0.sensor, it.0.rule) == (sensor, rule);
-            let ended = ended.iter_mut().filter(is_own).map(|it| &mut it.1);
-            ended.chain(record.repeats.get_mut(&(depot, sensor, rule))).for_each(|it| it.explain(stage));
+            ended.change_near(rule, sensor, from..to + 1, |it| it.explain(stage));
+            record.repeats.get_mut(&(depot, sensor, rule)).into_iter().for_each(|it| it.explain(stage));
+        }
+    }
+
+    /// Takes those of a group's spells that bear on one sensor's runs.
+    pub(super) fn take_spells(
+        &mut self,
+        report: Report,
+        heading: ExcursionEvent,
+        spells: &Spells,
+        ended: &mut EndedRepeats,
+    ) {
+        let (ExcursionEvent { rule, sensor, .. }, depot, times) = (heading, report.depot, spells.starts());
+        if self.catalog.rules.get(rule).is_none() {
+            return;
+        }
+        self.take_lag(report, heading, 0);
+        let (id, record) = (ExcursionId { start: times.start, depot, sensor, rule }, &self.excursions);
+        let (numbers, broke_at) = (self.run_numbers(&id, report.relabels), self.cursor(depot).broke_at);
+        let under = |rule| Run {
+            id: ExcursionId { rule, ..id },
+            numbers,
+            end: RunEnd::Open,
+            extremes: Extremes::default(),
+            broke_at,
+        };
+        let versions = self.ended_versions(rule, report).chain([rule]);
+        let listed =
+            versions.flat_map(|rule| record.overlapping(under(rule), times.end)).map(|id| record.place_of(id).0.start);
+        let open = numbers.iter().filter_map(|&no| record.repeats.get(&(depot, no, rule)));
+        let unlisted =
+            open.chain(ended.near(rule, numbers, times.clone()).map(|it| &it.1)).map(|it| it.extent(None).start);
+        for stage in spells.bearing_on(listed.chain(unlisted)) {
+            self.take_explanation(report, ExcursionEvent { stage, ..heading }, ended);
         }
     }
 

@@ -3,12 +3,14 @@
 //! One is **imported** if only batches that were posted as history have listed or changed it, and it ended before its sensor's name was
 //! first in the fleet. Any outage comes after that time, so no misuse of the flag can swallow the page of a sensor that is being watched.
 
+use std::collections::BTreeSet;
+
 use tiertrack_query::{Extent, News, RunEnd, Stage, Time};
 
 use super::merging::Run;
 use super::{ExcursionId, Report};
 use crate::State;
-use crate::state::overlaps::EndedRepeat;
+use crate::state::ended_repeats::EndedRepeats;
 
 impl State {
     /// Has `take` apply some news, and notes what that has done to the excursions of history.
@@ -16,11 +18,12 @@ impl State {
         &mut self,
         report: Report,
         (news, is_history): (News, bool),
-        ended: &mut Vec<EndedRepeat>,
-        take: impl FnOnce(&mut State, News, &mut Vec<EndedRepeat>),
+        ended: &mut EndedRepeats,
+        take: impl FnOnce(&mut State, News, &mut EndedRepeats),
     ) {
         let (event, range, starts) = match &news {
             _ if !is_history && self.excursions.history.is_empty() => return take(self, news, ended),
+            News::Spells(..) => return take(self, news, ended),
             News::Restatement(it) => {
                 (it.heading, it.range.clone(), it.runs.iter().map(|it| (it.sensor, it.start)).collect())
             }
@@ -34,11 +37,12 @@ impl State {
         let (numbers, broke_at) = (self.run_numbers(&id, report.relabels), self.cursor(id.depot).broke_at);
         let (record, run) =
             (&self.excursions, Run { id, numbers, end: RunEnd::Open, extremes: Default::default(), broke_at });
+        let unlisted = ended.near(id.rule, numbers, self.bearing_on(&range)).map(|it| it.0);
         let near = record.overlapping(run, range.end).into_iter().chain(record.anchored_in(run, range).map(|it| it.0));
-        let unlisted = ended.iter().map(|it| it.0).filter(|it| it.rule == id.rule && numbers.contains(&it.sensor));
         let near = near.chain(unlisted).filter_map(|id| Some((id, self.extent_so_far(id, ended)?)));
-        let (old, mut others): (Vec<_>, Vec<_>) = near.partition(|it| record.history.contains(&it.0));
-        others.retain(|it| it.1.withdrawn.is_none() && !it.1.is_cut);
+        let (old, others): (Vec<_>, Vec<_>) = near.partition(|it| record.history.contains(&it.0));
+        let others = others.into_iter().filter(|it| it.1.withdrawn.is_none() && !it.1.is_cut);
+        let others = BTreeSet::from_iter(others.map(|it| it.0.start));
         let new = starts.into_iter().map(|(sensor, start)| ExcursionId { start, sensor, ..id });
         let new = Vec::from_iter(new.filter(|&id| is_history && self.extent_so_far(id, ended).is_none()));
         take(self, news, ended);
@@ -46,7 +50,7 @@ impl State {
         for (id, was) in old.into_iter().map(|it| (it.0, Some(it.1))).chain(new.into_iter().map(|id| (id, None))) {
             let is_only_history = |it: Extent| {
                 (is_history || was.map(outline) == Some(outline(it)))
-                    && !others.iter().any(|(other, _)| it.overlaps(other.start, other.start + 1))
+                    && others.range(it.start..).next().is_none_or(|&other| !it.overlaps(other, other + 1))
             };
             match self.extent_so_far(id, ended).is_some_and(is_only_history) {
                 true => self.excursions.history.insert(id),
@@ -57,9 +61,12 @@ impl State {
     }
 
     /// A run that another version of its rule may have too is listed only at the end of its report.
-    fn extent_so_far(&self, id: ExcursionId, ended: &[EndedRepeat]) -> Option<Extent> {
-        let unlisted =
-            || ended.iter().find(|it| it.0 == id).map(|&(_, run, end, is_cut)| run.extent(Some((end, is_cut))));
+    fn extent_so_far(&self, id: ExcursionId, ended: &EndedRepeats) -> Option<Extent> {
+        let unlisted = || {
+            let &(_, run, end, is_cut) =
+                ended.near(id.rule, &[id.sensor], id.start..id.start + 1).find(|it| it.0 == id)?;
+            Some(run.extent(Some((end, is_cut))))
+        };
         self.excursions.get(id).map(|it| it.extent(id)).or_else(unlisted)
     }
 

@@ -2,13 +2,16 @@
 //!
 //! A window changes no excursion. Whether one is held is [worked out](super::owed) whenever it might be sent.
 
+use std::ops::Range;
+
 use rangemap::RangeSet;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::history::Act;
 use tiertrack_protocol::maintenance::{Maintenance, MaintenanceWindow};
-use tiertrack_query::{Catalog, DepotId, Millis, Problems, SensorNo, Time};
+use tiertrack_query::{Catalog, DepotId, Millis, Problems, SensorNo, Time, work};
 
 use super::ExcursionRecord;
+use super::windows::{Alike, Windows};
 use crate::state::timeline::Timeline;
 use crate::{Outcome, State};
 
@@ -45,21 +48,28 @@ impl<'a> Whereabouts<'a> {
         Whereabouts { catalog, timeline, places }
     }
 
-    /// The parts of a window in which the sensor had its labels.
-    pub fn held_by(&self, window: &MaintenanceWindow) -> RangeSet<Time> {
+    /// Each kind of window that may have held the sensor `during` some times, with the spans in which it did.
+    pub fn held_by<'w>(&self, windows: &'w Windows, during: Range<Time>) -> Vec<(&'w Alike, RangeSet<Time>)> {
         let Whereabouts { catalog, timeline, places } = self;
-        let had_labels = |depot: DepotId, no: SensorNo| {
+        let (ends, mut all) = (places[1..].iter().map(|it| it.0).chain([Time::MAX]), Vec::new());
+        for (&(from, depot, no), to) in places.iter().zip(ends) {
+            let (entry, during) = (&catalog.depots[depot as usize], from.max(during.start)..to.min(during.end));
+            if during.is_empty() {
+                continue;
+            }
             // An earlier release did not note when it dropped a column.
             let dropped = catalog.dropped_labels(depot, no).filter(|it| timeline.absences_of(it.0).next().is_some());
-            let (entry, labels) = (&catalog.depots[depot as usize], catalog.labels(depot, no).chain(dropped));
-            window.labels.admits(&entry.name, &entry.sensors[usize::from(no)].name, labels)
-        };
-        let ends = places[1..].iter().map(|it| it.0).chain([Time::MAX]);
-        let own = places.iter().zip(ends).filter(|&(&(_, depot, no), _)| had_labels(depot, no));
-        let spans = own.map(|(&(from, ..), to)| from.max(window.from)..to.min(window.to));
-        let mut held = RangeSet::from_iter(spans.filter(|span| !span.is_empty()));
-        window.labels.0.keys().flat_map(|name| timeline.absences_of(name)).for_each(|span| held.remove(span));
-        held
+            let names = [("depot", &*entry.name), ("sensor", &*entry.sensors[usize::from(no)].name)];
+            let labels = Vec::from_iter(names.into_iter().chain(catalog.labels(depot, no)).chain(dropped));
+            let kinds = windows.that_may_admit(labels.iter().map(|it| it.1)).inspect(|_| work::count(1));
+            for kind in kinds.filter(|it| it.times.overlaps(&during) && it.labels.is_among(labels.iter().copied())) {
+                let spans = kind.times.overlapping(&during).inspect(|_| work::count(1));
+                let mut held = RangeSet::from_iter(spans.map(|span| span.start.max(from)..span.end.min(to)));
+                kind.labels.0.keys().flat_map(|name| timeline.absences_of(name)).for_each(|span| held.remove(span));
+                all.push((kind, held));
+            }
+        }
+        all
     }
 }
 
@@ -84,7 +94,7 @@ impl State {
 
     pub(in crate::state) fn change_maintenance(&mut self, who: String, time: Time, change: Maintenance) -> Outcome {
         let spare = matches!(change, Maintenance::Add(_)).then(|| self.window_to_drop(time)).flatten();
-        let windows = &mut *self.excursions.maintenance;
+        let windows = &mut **self.excursions.maintenance;
         // A history that is merged may add one that had been ended by then.
         let is_same =
             |it: &MaintenanceWindow, id: &str| it.id == id || time < it.to && it.id == format!("{id}-{}", it.to);

@@ -12,17 +12,32 @@ use crate::state::overlaps::Repeat;
 
 type IdAtDepot = (SensorNo, RuleId, Time);
 
-/// Every id, in the order in which one sensor's are neighbours.
+/// A depot's ids, in the order in which one sensor's are neighbours.
 #[derive(Clone, Debug, Default)]
-pub(super) struct BySensor(BTreeMap<DepotId, Shared<BTreeSet<IdAtDepot>>>);
+struct AtDepot {
+    all: BTreeSet<IdAtDepot>,
+    /// Those that are not withdrawn, apart by the break that they follow. No other can overlap a run.
+    standing: BTreeSet<(Option<Time>, IdAtDepot)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct BySensor(BTreeMap<DepotId, Shared<AtDepot>>);
 
 impl BySensor {
-    pub fn insert(&mut self, id: ExcursionId) {
-        self.0.entry(id.depot).or_default().insert((id.sensor, id.rule, id.start));
+    /// Call again whenever it is withdrawn, or comes back.
+    pub fn insert(&mut self, id: ExcursionId, it: &Excursion) {
+        let (index, own) = (&mut **self.0.entry(id.depot).or_default(), (id.sensor, id.rule, id.start));
+        index.all.insert(own);
+        match it.is_withdrawn() {
+            true => index.standing.remove(&(it.broke_at, own)),
+            false => index.standing.insert((it.broke_at, own)),
+        };
     }
 
-    pub fn remove(&mut self, id: ExcursionId) {
-        self.0.entry(id.depot).or_default().remove(&(id.sensor, id.rule, id.start));
+    pub fn remove(&mut self, id: ExcursionId, it: &Excursion) {
+        let (index, own) = (&mut **self.0.entry(id.depot).or_default(), (id.sensor, id.rule, id.start));
+        index.all.remove(&own);
+        index.standing.remove(&(it.broke_at, own));
     }
 }
 
@@ -70,9 +85,13 @@ impl ExcursionRecord {
     }
 
     pub(super) fn index_of(&self, depot: DepotId) -> Option<&BTreeSet<IdAtDepot>> {
+        self.at_depot(depot).map(|it| &it.all)
+    }
+
+    fn at_depot(&self, depot: DepotId) -> Option<&AtDepot> {
         let index = self.by_sensor.get_or_init(|| {
             let mut index = BySensor::default();
-            self.pages.values().flat_map(|page| page.excursions.keys()).for_each(|&id| index.insert(id));
+            self.pages.values().flat_map(|page| &page.excursions).for_each(|(&id, it)| index.insert(id, it));
             index
         });
         index.0.get(&depot).map(|ids| &**ids)
@@ -87,17 +106,16 @@ impl ExcursionRecord {
     /// The excursions of a run's sensor and rule that overlap it before `limit`.
     pub(super) fn overlapping(&self, run: Run, limit: Time) -> Vec<ExcursionId> {
         let ExcursionId { start: from, depot, rule, .. } = run.id;
-        let Some(index) = self.index_of(depot) else { return Vec::new() };
-        let listed = |&(sensor, rule, start): &IdAtDepot| {
+        let Some(AtDepot { standing, .. }) = self.at_depot(depot) else { return Vec::new() };
+        let listed = |&(_, (sensor, rule, start)): &(_, IdAtDepot)| {
             let id = ExcursionId { start, depot, sensor, rule };
-            self.get(id)
-                .filter(|it| it.broke_at == run.broke_at)
-                .map(|it| (id, it.is_cut || it.is_withdrawn(), it.extent(id).overlaps(from, limit)))
+            self.get(id).map(|it| (id, it.is_cut, it.extent(id).overlaps(from, limit)))
         };
-        let goes_on = |&(_, is_aside, overlaps): &(ExcursionId, bool, bool)| is_aside || overlaps;
+        let goes_on = |&(_, is_cut, overlaps): &(ExcursionId, bool, bool)| is_cut || overlaps;
         let of_number = |&no: &SensorNo| {
-            let earlier = index.range((no, rule, Time::MIN)..(no, rule, from)).rev().filter_map(listed);
-            let later = index.range((no, rule, from)..=(no, rule, Time::MAX)).filter_map(listed);
+            let at = |start| (run.broke_at, (no, rule, start));
+            let earlier = standing.range(at(Time::MIN)..at(from)).rev().filter_map(listed);
+            let later = standing.range(at(from)..=at(Time::MAX)).filter_map(listed);
             earlier.take_while(goes_on).chain(later.take_while(goes_on))
         };
         run.numbers.iter().flat_map(of_number).filter(|it| it.2).map(|it| it.0).collect()

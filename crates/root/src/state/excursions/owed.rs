@@ -134,14 +134,15 @@ impl Pages {
         let mut relabels = HashMap::new();
         self.record.notices().filter_map(move |(id, notice)| {
             let it = self.record.get(id)?;
-            Some((id, notice, it.page(id, notice, &self.held((id, it), &mut relabels, now), now)))
+            Some((id, notice, it.page(id, notice, &self.held((id, it), &mut relabels, now..now + 1), now)))
         })
     }
 
     /// Whether all of it that is not explained lay within maintenance.
     pub(super) fn excuses(&self, id: ExcursionId, now: Time) -> bool {
-        let page =
-            |it: &Excursion| it.page(id, &Notice::default(), &self.held((id, it), &mut HashMap::new(), now), now);
+        let page = |it: &Excursion| {
+            it.page(id, &Notice::default(), &self.held((id, it), &mut HashMap::new(), now..now + 1), now)
+        };
         self.record.get(id).is_some_and(|it| page(it).is_none())
     }
 
@@ -150,7 +151,7 @@ impl Pages {
         let may_be_repeated =
             |it: &&Excursion| it.alerts.answer.map_or(it.note_dates.is_some(), |it| it.weight == Weight::Repeated);
         self.record.get(id).filter(may_be_repeated).is_some_and(|it| {
-            let held = self.held((id, it), &mut HashMap::new(), now);
+            let held = self.held((id, it), &mut HashMap::new(), now..now + 1);
             let is_taken = |notice| it.page(id, notice, &held, now).is_some_and(|page| page.is_taken);
             is_taken(notice) && !is_taken(&Notice::default())
         })
@@ -159,23 +160,25 @@ impl Pages {
     /// The end of the maintenance that an excursion's page follows at the last of these times, and whether it was held at any of them.
     pub(super) fn holds(&self, id: ExcursionId, times: Range<Time>) -> Option<(Option<Time>, bool)> {
         let it = self.record.get(id)?;
-        let held = self.held((id, it), &mut HashMap::new(), times.start);
+        let held = self.held((id, it), &mut HashMap::new(), times.clone());
         Some((it.last_free(id, &held, times.end - 1).1, it.is_held_within(&held, times)))
     }
 
-    /// From `since` on, and for all of the excursion.
+    /// At these `times`, and for all of the excursion.
     fn held(
         &self,
         (id, it): (ExcursionId, &Excursion),
         relabels: &mut HashMap<DepotId, Relabels>,
-        since: Time,
+        times: Range<Time>,
     ) -> RangeSet<Time> {
-        let (from, mut sensor, mut held) =
-            (it.start(id).min(it.listed_at).min(since).min(it.earliest_note_date()), None, RangeSet::new());
-        for window in self.record.maintenance().iter().filter(|window| from < window.to) {
-            held.extend(sensor.get_or_insert_with(|| self.whereabouts(id, relabels, from)).held_by(window));
+        let from = it.start(id).min(it.listed_at).min(times.start).min(it.earliest_note_date());
+        let last = [it.end, it.explained_until].into_iter().flatten().fold(times.end.max(it.start(id)), Time::max);
+        let during = from..if it.note_dates.is_some() { Time::MAX } else { last.saturating_add(1) };
+        if !self.record.maintenance.times().overlaps(&during) {
+            return RangeSet::new();
         }
-        held
+        let kinds = self.whereabouts(id, relabels, from).held_by(&self.record.maintenance, during);
+        kinds.into_iter().flat_map(|it| it.1).collect()
     }
 
     fn whereabouts(&self, id: ExcursionId, relabels: &mut HashMap<DepotId, Relabels>, from: Time) -> Whereabouts<'_> {
@@ -185,12 +188,12 @@ impl Pages {
 
     /// Gives a window that holds an open excursion `now`, if any does.
     pub fn holding<'a>(&'a self, now: Time) -> impl FnMut(ExcursionId) -> Option<&'a MaintenanceWindow> {
-        let mut relabels = HashMap::new();
-        let windows = Vec::from_iter(self.record.maintenance().iter().filter(|it| (it.from..it.to).contains(&now)));
+        let (mut relabels, windows) = (HashMap::new(), &self.record.maintenance);
         move |id| {
-            self.record.get(id).filter(|it| it.end.is_none() && !windows.is_empty())?;
-            let sensor = self.whereabouts(id, &mut relabels, now);
-            windows.iter().copied().find(|window| sensor.held_by(window).contains(&now))
+            self.record.get(id).filter(|it| it.end.is_none() && windows.times().contains(&now))?;
+            let kinds = self.whereabouts(id, &mut relabels, now).held_by(windows, now..now + 1);
+            let places = kinds.iter().filter(|it| it.1.contains(&now)).flat_map(|it| &it.0.places);
+            places.filter(|&&at| (windows[at].from..windows[at].to).contains(&now)).min().map(|&at| &windows[at])
         }
     }
 }
@@ -214,7 +217,7 @@ impl State {
         let (pages, mut relabels) = (self.pages(), HashMap::new());
         let changed = Vec::from_iter(pages.record.notices().filter_map(|(id, _)| {
             let it = pages.record.get(id).filter(|it| is_wanted(it))?;
-            let (_, freed_at) = it.last_free(id, &pages.held((id, it), &mut relabels, now), now);
+            let (_, freed_at) = it.last_free(id, &pages.held((id, it), &mut relabels, now..now + 1), now);
             (freed_at != it.alerts.freed_at).then_some((id, freed_at))
         }));
         drop(pages);

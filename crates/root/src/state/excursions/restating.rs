@@ -9,7 +9,8 @@ use tiertrack_query::{Candidate, Extent, Millis, Placed, Restatement, RuleId, Ru
 use super::merging::Run;
 use super::{Excursion, ExcursionId, ExcursionRecord, Report};
 use crate::State;
-use crate::state::overlaps::{EndedRepeat, Repeat};
+use crate::state::ended_repeats::EndedRepeats;
+use crate::state::overlaps::Repeat;
 
 /// The longest that the page of a thin run waits for the rest of a backlog, which a gateway sends within seconds if it sends it at all.
 const LONGEST_WAIT: Millis = 300_000;
@@ -52,7 +53,7 @@ impl ExcursionRecord {
 }
 
 impl State {
-    pub(super) fn take_restatement(&mut self, report: Report, mut told: Restatement, ended: &mut Vec<EndedRepeat>) {
+    pub(super) fn take_restatement(&mut self, report: Report, mut told: Restatement, ended: &mut EndedRepeats) {
         let (heading, depot) = (told.heading, report.depot);
         if !self.is_due(report, &heading) {
             return;
@@ -103,29 +104,31 @@ impl State {
         }
     }
 
-    /// In order of their anchors. Those that are held as repeats no longer are.
+    /// In order of their anchors. Those of them that are held as repeats no longer are.
     fn take_candidates(
         &mut self,
         run: Run,
         told: &Restatement,
-        ended: &mut Vec<EndedRepeat>,
+        ended: &mut EndedRepeats,
     ) -> Vec<(ExcursionId, Candidate)> {
         let (ExcursionId { depot, rule, .. }, versions) =
             (run.id, self.versions_to_correct(run.id.rule, told.heading.at));
-        let record = &mut *self.excursions;
-        let held = run.numbers.iter().filter_map(|&sensor| {
-            let repeat = record.repeats.remove(&(depot, sensor, rule))?;
-            let id = ExcursionId { start: repeat.anchor(), sensor, ..run.id };
-            Some((id, repeat.extent(None)))
-        });
-        let is_own = |(id, ..): &mut EndedRepeat| id.rule == rule && run.numbers.contains(&id.sensor);
-        let over =
-            ended.extract_if(.., is_own).map(|(id, repeat, end, is_cut)| (id, repeat.extent(Some((end, is_cut)))));
-        let mut all = Vec::from_iter(held.chain(over).map(|(id, extent)| (id, extent, Standing::Unlisted)));
-        let under = |rule| Run { id: ExcursionId { rule, ..run.id }, ..run };
-        let overlapping = versions.iter().flat_map(|it| record.overlapping(under(it.0), told.range.end));
-        let overlapping = overlapping.filter_map(|id| Some(record.get(id)?.extent(id)));
-        let reach = told.reach(overlapping.chain(all.iter().map(|it| it.1)));
+        let (near, under) = (self.bearing_on(&told.range), |rule| Run { id: ExcursionId { rule, ..run.id }, ..run });
+        let open = Vec::from_iter(run.numbers.iter().filter_map(|&sensor| {
+            let repeat = self.excursions.repeats.get(&(depot, sensor, rule))?;
+            Some((ExcursionId { start: repeat.anchor(), sensor, ..run.id }, repeat.extent(None)))
+        }));
+        let open_by = |end: Time| open.iter().copied().filter(move |(id, it)| id.start.min(it.start) < end);
+        let of_ended = |&(id, repeat, end, is_cut): &(_, Repeat, _, _)| (id, repeat.extent(Some((end, is_cut))));
+        let unlisted = open_by(near.end).chain(ended.near(rule, run.numbers, near).map(of_ended)).map(|it| it.1);
+        let overlapping = versions.iter().flat_map(|it| self.excursions.overlapping(under(it.0), told.range.end));
+        let reach = told.reach(overlapping.filter_map(|id| Some(self.excursions.get(id)?.extent(id))).chain(unlisted));
+
+        let (near, record) = (self.bearing_on(&reach), &mut *self.excursions);
+        open_by(near.end).for_each(|(id, _)| _ = record.repeats.remove(&(depot, id.sensor, rule)));
+        let over = ended.take_near(rule, run.numbers, near.clone(), |_| true);
+        let unlisted = open_by(near.end).chain(over.iter().map(of_ended));
+        let mut all = Vec::from_iter(unlisted.map(|(id, extent)| (id, extent, Standing::Unlisted)));
         for &(version, standing) in &versions {
             let listed =
                 record.anchored_in(under(version), reach.clone()).map(|(id, it)| (id, it.extent(id), standing));
@@ -137,6 +140,11 @@ impl State {
             (id, Candidate { rule: id.rule, anchor: id.start, extent, standing })
         };
         all.into_iter().map(candidate).collect()
+    }
+
+    /// The times of the unlisted runs that news of this range may change. Earlier releases went through them all.
+    pub(super) fn bearing_on(&self, range: &Range<Time>) -> Range<Time> {
+        if self.is_as_release_0_6() { Time::MIN..Time::MAX } else { range.start..range.end.saturating_add(1) }
     }
 
     /// A rule, and its versions that differ only in their `for` and had ended by a log time.
@@ -159,7 +167,7 @@ impl State {
     }
 
     /// Lists a run, unless another version of its rule has it. That then takes its values.
-    fn list_restated(&mut self, id: ExcursionId, extent: Extent, may_change: bool, ended: &mut Vec<EndedRepeat>) {
+    fn list_restated(&mut self, id: ExcursionId, extent: Extent, may_change: bool, ended: &mut EndedRepeats) {
         let repeat = Repeat::of(id.start, extent);
         let Some(end) = extent.end else { return self.list_or_hold(id, repeat) };
         let twins = self.twins_of(repeat.place(id)).filter_map(|id| Some((id, self.excursions.get(id)?.extent(id))));
