@@ -73,6 +73,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [What a retired depot hands over](handing-over.md)
 - [Importing loggers' files](importing-files.md)
 - [Import obeys or refuses](import-obeys-or-refuses.md)
+- [What a note answers](what-a-note-answers.md)
 - [Serving the archive to customers](reader.md)
 - [Which series a sensor is](which-series-a-sensor-is.md)
 - [The log](depot-log.md)

@@ -57,6 +57,7 @@ mod rule_times;
 mod script;
 mod sensors;
 mod shrink;
+mod sights;
 mod site;
 mod staff;
 mod starvation;

@@ -1,6 +1,7 @@
 //! The people at the depots. They see each depot's own list of excursions, and write notes on it, with or without an uplink.
 //!
-//! At rest that list must be the roots', and each note that the depot's disk or its log still has must be at the roots once. They must list no note that nobody wrote.
+//! At rest that list must be the roots', and each note that the depot's disk or its log still has must be at the roots once. They must list no note that nobody wrote,
+//! and take none as the answer to more than its author saw.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -18,6 +19,7 @@ use crate::disk::Disk;
 use crate::explanations::Unless;
 use crate::pick;
 use crate::plan::Plan;
+use crate::sights::Seen;
 use crate::site::Site;
 use crate::world::World;
 
@@ -105,6 +107,8 @@ pub struct Staff {
     pub is_busy: bool,
     /// On any of their depot's disks.
     written: BTreeSet<Promised>,
+    /// What the author of each had before them. A note that is given again is here again.
+    sights: Vec<(Promised, Seen)>,
 }
 
 impl Staff {
@@ -115,6 +119,7 @@ impl Staff {
             look_at: 0,
             is_busy: true,
             written: BTreeSet::new(),
+            sights: Vec::new(),
         }
     }
 }
@@ -152,6 +157,7 @@ impl World {
         let (sensor, rule, start) = (listing.name_of(noted.sensor).into(), noted.rule.name.clone(), noted.extent.start);
         let promised =
             Promised { id: id.into(), sensor, rule, start, by, words, at: kept.at, is_repeat: kept.at != at };
+        site.staff.sights.push((promised.clone(), Seen { id: id.into(), extent: noted.extent }));
         site.staff.written.insert(promised.clone());
         process.log_mut().side_files.promised.insert(promised);
         Ok(kept)
@@ -191,7 +197,37 @@ impl World {
     pub fn check_depots_lists(&self) -> Result<()> {
         let mut depots = self.oracle.roster.working_depots().filter(|_| self.plan.has_staff && self.is_judged());
         depots.try_for_each(|depot| self.check_list_of(depot).with_context(|| format!("at d{depot}")))?;
-        self.check_notes_are_listed_once()
+        self.check_notes_are_listed_once()?;
+        self.check_notes_answer_only_what_was_seen()
+    }
+
+    /// Whether the staff's notes on an excursion, which has this `text` for its id, were all written of something less.
+    pub fn outgrew_its_notes(&self, (id, it): (ExcursionId, &Excursion), text: &str) -> bool {
+        let sensor = &self.oracle.roster.depots[id.depot as usize].sensors[usize::from(id.sensor)].name;
+        let sights = self.sites.iter().flat_map(|site| &site.staff.sights).filter(|it| it.0.sensor == *sensor);
+        let is_listed =
+            |promised: &Promised| it.notes().any(|note| (&note.by, &note.note) == (&promised.by, &promised.words));
+        !sights.filter(|it| is_listed(&it.0)).any(|(_, seen)| seen.covers(text, it.extent(id), it.limit))
+    }
+
+    fn check_notes_answer_only_what_was_seen(&self) -> Result<()> {
+        let (state, record) = (&self.control.state, self.control.state.excursions());
+        let taken = record.newest_first(None, false).filter(|(_, it)| it.is_acknowledged() && !it.is_withdrawn());
+        for (id, it) in taken.filter(|(_, it)| self.is_judged() && !it.is_explained && it.notes().all(is_staffs)) {
+            let text = record.text_of(state.catalog(), id);
+            let seen = self
+                .sites
+                .iter()
+                .flat_map(|site| &site.staff.sights)
+                .filter(|sight| it.notes().any(|note| sight.0.is(note)));
+            ensure!(
+                !self.outgrew_its_notes((id, it), &text),
+                "a note answers more than its author saw: {text}, {:?}, by {:?}",
+                it.extent(id),
+                Vec::from_iter(seen)
+            );
+        }
+        Ok(())
     }
 
     /// Under each version of a rule, a note is on no more excursions than it was written on, whatever their ids and depots.
@@ -268,14 +304,8 @@ impl World {
             if copies == Some(0) && !listing.notes_on(id).any(|it| is_it(&it)) && at_root.iter().any(has_moved) {
                 continue;
             }
-            // "Its notes stay." Late readings may have split off the part that has this id after the note had come.
-            let had_it_first = |(other, it): &(ExcursionId, &Excursion)| {
-                (name_of(other.sensor), other.rule) == (&**sensor, at_root[id].0.rule)
-                    && it.listed_at < at_root[id].1.listed_at
-                    && it.notes().any(|it| is_it(&it) && it.at == *at)
-            };
             ensure!(
-                copies.is_none_or(|it| it == 1 || it == 0 && at_root.values().any(had_it_first)),
+                copies.is_none_or(|it| it == 1),
                 "a depot's note is not at the roots once: on {id}, {copies:?} times"
             );
             let others = Vec::from_iter(at_root.values().filter(is_its_run).filter(|_| copies.is_none()));

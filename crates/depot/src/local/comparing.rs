@@ -28,6 +28,8 @@ const MOST_DOUBLINGS: u32 = 4;
 pub(super) struct Comparing {
     /// The boot, the roots and the layout that the list was last followed under.
     basis: Option<(u64, u64, Arc<Layout>)>,
+    /// When the log last heard of a change. On a full disk that is long after the layout had it.
+    heard_at: Option<Time>,
     /// How much log time the log's gaps spanned then.
     lacked: Time,
     /// What the last cursor owed.
@@ -80,6 +82,10 @@ impl Comparing {
         };
         let old = self.basis.replace((boot, roots, layout.clone()));
         if !old.is_some_and(|old| (old.0, old.1) == (boot, roots) && is_alike(&old.2)) {
+            self.doubt_all(time);
+        }
+        let heard_at = depot.log.tip().facts.heard.last().map(|it| it.0);
+        if std::mem::replace(&mut self.heard_at, heard_at) != heard_at && self.compared_to > self.doubted_at {
             self.doubt_all(time);
         }
         // The roots are told again of what was explained without that.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tiertrack_protocol::Selector;
 use tiertrack_protocol::notes::Acknowledgement;
 use tiertrack_protocol::share::{Part, Run, Term};
-use tiertrack_query::{Log, Predicate, RuleCaption, SensorNo, Time, Version};
+use tiertrack_query::{Log, Predicate, RuleCaption, RuleId, SensorNo, Time, Version};
 
 use super::notes::{ByExcursion, shown};
 use super::record::Record;
@@ -58,6 +58,11 @@ impl Listing {
             Arc::new((0..=SensorNo::MAX).take(self.numbering.layout.sensors.len()).filter(|&no| is_own(no)).collect())
         });
         Listing { shown, ..self }
+    }
+
+    /// The version of the rule that an excursion is shown under. The list may since have begun to be made afresh.
+    pub(super) fn rule_of(&self, id: &str) -> Option<RuleId> {
+        self.record.rule_of(id)
     }
 
     pub fn shows(&self, sensor: SensorNo) -> bool {
@@ -119,7 +124,8 @@ impl Listing {
 
     /// Whether it has a note that was made here, and still counts.
     pub fn is_acknowledged(&self, it: &LocalExcursion) -> bool {
-        let mut sights = self.notes.get(&it.id).into_iter().flatten().flat_map(|kept| kept.sights());
+        let own = self.notes.get(&it.id).into_iter().flatten().filter(|kept| it.is_subject_of(&kept.note));
+        let mut sights = own.flat_map(|kept| kept.sights());
         sights.any(|(listed_to, sight)| it.is_no_worse_than(listed_to, sight))
     }
 

@@ -176,7 +176,7 @@ impl LocalExcursions {
                 excursion: id.clone(),
                 sensor: listing.name_of(it.sensor).to_owned(),
                 rule: it.rule.name.clone(),
-                rule_id: self.progress.record.rule_of(id).or_else(in_force),
+                rule_id: listing.rule_of(id).or_else(in_force),
                 from: it.extent.start,
                 to: it.extent.end.unwrap_or(given.at.max(newest.unwrap_or(0)).max(it.extent.start)),
                 listed_to,

@@ -10,12 +10,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::lists::Key;
-use tiertrack_protocol::notes::Sight;
+use tiertrack_protocol::notes::{DepotNote, Sight};
 use tiertrack_protocol::share::Reach;
 use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_query::{
-    ExcursionEvent, Extent, Extremes, Limit, Log, Logged, Millis, Restatement, RuleCaption, RuleId, RunEnd, Sensor,
-    SensorNo, Spells, Stage, Time, Tip, lag_of, lasted_to, sensor_in_ids,
+    ExcursionEvent, Extent, Extremes, Limit, Log, Logged, Millis, Predicate, Restatement, RuleCaption, RuleId, RunEnd,
+    Sensor, SensorNo, Spells, Stage, Time, Tip, lag_of, lasted_to, sensor_in_ids,
 };
 
 pub(super) use self::adopting::RootsList;
@@ -71,6 +71,11 @@ impl LocalExcursion {
     /// Whether late readings have undone what the author of a note saw.
     pub(super) fn was_renewed_since(&self, listed_to: Time, sight: Sight) -> bool {
         self.renewed_at > Some(listed_to - sight.age)
+    }
+
+    /// Whether a note was written on it, under this id or another, and not on a later part of its run.
+    pub(super) fn is_subject_of(&self, note: &DepotNote) -> bool {
+        self.id == note.excursion || self.extent.start == note.from || self.id.starts_with(&format!("{}-", note.from))
     }
 
     /// Than the author of a note saw it, when the list had reached a log time.
@@ -129,6 +134,11 @@ pub(super) fn run_numbers<'a>(numbering: &'a Numbering, rule: RuleId, sensor: &'
         .chunk_by(goes_on)
         .find(|it| it.contains(sensor))
         .expect("a sensor is in its own stay")
+}
+
+fn predicate_of(numbering: &Numbering, (sensor, rule, _): Key) -> Option<&Predicate> {
+    let mut monitors = numbering.layout.monitors.iter();
+    monitors.find(|it| it.rule == rule && it.sensors.contains(&sensor)).map(|it| &it.predicate)
 }
 
 impl<L: Log> Depot<L> {
@@ -331,9 +341,7 @@ impl Record {
         at: Time,
     ) -> Option<LocalExcursion> {
         let numbering = Some(&depot.numbering).filter(|_| !self.0.contains_key(&key))?;
-        let (site, mut monitors) = (&numbering.layout.site, numbering.layout.monitors.iter());
-        let predicate = &monitors.find(|it| it.rule == rule_id && it.sensors.contains(&sensor))?.predicate;
-        let rule = site.rule(rule_id)?.clone();
+        let rule = numbering.layout.site.rule(rule_id)?.clone();
         let is_same_run = |(key, it): &(&Key, &LocalExcursion)| {
             key.2 == start && key.1 <= rule_id && it.rule.in_ids(key.1, 0) == rule.in_ids(rule_id, 0)
         };
@@ -341,7 +349,7 @@ impl Record {
             self.of_stay(numbering, &sensor).filter(is_same_run).map(|it| it.1.ordinal + 1).max().unwrap_or(0);
         Some(LocalExcursion {
             id: depot.id_of(name, key, &rule, ordinal)?,
-            limit: predicate.limit_passed_by(extent.extremes.max).or(predicate.limit_passed_by(extent.extremes.min)),
+            limit: extent.extremes.limit_under(predicate_of(numbering, key)?, None),
             broke_at: depot.log.tip().facts.broke.map(|it| it.logged_at),
             sensor,
             rule,

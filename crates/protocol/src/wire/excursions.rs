@@ -8,6 +8,7 @@ use super::mixer::context;
 const HISTORY: u8 = 20;
 const BELATED: u8 = 21;
 const LIKEWISE: u8 = 22;
+/// Any greater code is [`RunProof::ThinBy`].
 const PROOFS: [RunProof; 4] = [RunProof::Sure, RunProof::Thin, RunProof::IfListed, RunProof::IfLonger];
 
 /// Each happened a little before the cursor's `time`. Under one rule, runs are confirmed after much the same time, and at
@@ -77,8 +78,8 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             coder.int(Field::Excursion, &of_kind(10), end.into(), &mut until);
         }
         let mut detail = match *stage {
-            Stage::Restated { is_split, .. } => u8::from(is_split),
-            Stage::Run { proof, .. } => proof as u8,
+            Stage::Restated { is_split, .. } => u32::from(is_split),
+            Stage::Run { proof, .. } => code_of(proof),
             _ => 0,
         };
         if (11..17).contains(&kind) {
@@ -102,9 +103,7 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             10 => Stage::UploadedTo(when),
             11 => Stage::Restated { from: when, to: Time::MAX, is_split: detail != 0 },
             12 => Stage::Restated { from: when, to: end, is_split: detail != 0 },
-            13..17 => {
-                Stage::Run { start: when, end: ends[usize::from(kind - 13)], proof: PROOFS[usize::from(detail % 4)] }
-            }
+            13..17 => Stage::Run { start: when, end: ends[usize::from(kind - 13)], proof: proof_of(detail) },
             17 => Stage::Lag(at.wrapping_sub(when)),
             _ => Stage::Ended(when),
         };
@@ -116,6 +115,16 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
         }
         last_news = (*stage, *extremes);
     });
+}
+
+fn code_of(proof: RunProof) -> u32 {
+    let seconds = if let RunProof::ThinBy(seconds) = proof { seconds.into() } else { 0 };
+    PROOFS.iter().position(|it| *it == proof).unwrap_or(PROOFS.len() + seconds) as u32
+}
+
+fn proof_of(code: u32) -> RunProof {
+    let seconds = || u16::try_from(code as usize - PROOFS.len()).unwrap_or(u16::MAX);
+    PROOFS.get(code as usize).copied().unwrap_or_else(|| RunProof::ThinBy(seconds()))
 }
 
 fn kind_of(end: RunEnd) -> u8 {

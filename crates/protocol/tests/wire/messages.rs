@@ -147,12 +147,12 @@ fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
         }),
         any::<u32>().prop_map(Stage::Likewise),
         any::<[u32; 3]>().prop_map(|it| Stage::Explained { from: it[0].into(), to: it[1].into(), until: it[2].into() }),
-        (number!(i64), number!(i64), 0..4_usize, 0..5_usize).prop_map(|(start, end, kind, proof)| {
+        (number!(i64), number!(i64), 0..4_usize, 0..6_usize).prop_map(|(start, end, kind, proof)| {
             use tiertrack_query::RunEnd::{After, At, Cut, Open};
-            use tiertrack_query::RunProof::{IfListed, IfLonger, Sure, Thin};
+            use tiertrack_query::RunProof::{IfListed, IfLonger, Sure, Thin, ThinBy};
             let end = [Open, At(end), Cut(end), After(end)][kind];
-            let proof = [Sure, Thin, IfListed, IfLonger].get(proof);
-            proof.map_or(Stage::Found { start, end }, |&proof| Stage::Run { start, end, proof })
+            let proof = [Sure, Thin, IfListed, IfLonger, ThinBy(start as u16)].get(proof).copied();
+            proof.map_or(Stage::Found { start, end }, |proof| Stage::Run { start, end, proof })
         }),
         (number!(i64), of(number!(i64)), any::<bool>()).prop_map(|(from, to, is_split)| Stage::Restated {
             from,

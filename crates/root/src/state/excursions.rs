@@ -32,6 +32,8 @@ mod owners;
 mod paging_tests;
 mod recalled;
 mod restating;
+#[cfg(test)]
+mod restating_tests;
 mod suspended;
 mod unread;
 mod windows;
@@ -134,7 +136,7 @@ pub struct Excursion {
     #[serde(default)]
     has_only_bounds: bool,
     withdrawn: Option<Withdrawal>,
-    /// Its page waits until then, since it is an excursion only by one long step between readings.
+    /// Its page waits, or has waited, until then, since it is an excursion only by one long step between readings.
     thin_until: Option<Time>,
     /// See [`imports`].
     #[serde(default)]
@@ -436,7 +438,7 @@ impl State {
         let namesakes = Vec::from_iter(self.namesakes(id));
         let (listed_at, record) = (self.ticked_at.unwrap_or(id.start), &mut *self.excursions);
         let predicate = self.catalog.predicate_of(rule, id.depot, id.sensor);
-        let limit = predicate.limit_passed_by(extremes.max).or(predicate.limit_passed_by(extremes.min));
+        let limit = extremes.limit_under(&predicate, None);
         record.rules.entry(id.rule).or_insert_with(|| self.catalog.rules.ids.caption(rule));
         let ordinal = namesakes.into_iter().map(|id| record.next_ordinal(id)).max().unwrap_or(0);
         record.begin(id, Excursion { extremes, limit, listed_at, ordinal, broke_at, ..Excursion::default() });

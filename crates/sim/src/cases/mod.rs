@@ -78,6 +78,7 @@ mod rule_times;
 mod runs_across_stays;
 mod shared_log_times;
 mod short_budgets;
+mod sights;
 mod silent_holders;
 mod slow_copies;
 mod spacing;

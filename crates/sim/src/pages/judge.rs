@@ -3,6 +3,7 @@
 //! "Every excursion pages once, unless all of it was explained or lay within a maintenance, or someone took it while it could page."
 //! "A maintenance holds pages only for its own span of time, and for sensors that have its labels then. A note that was made while a page
 //! was held does not stop that page." "Pages for those sensors are held until `to`, and sent then for what is still open."
+//! "A note stops a page only for what its author saw."
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,7 @@ use tiertrack_query::{Extent, Time, Version};
 use tiertrack_root::{Acknowledgement, Change, Command, Excursion, ExcursionId, State};
 
 use crate::roster::{Node, Roster};
+use crate::sights::Seen;
 use crate::staff::is_staffs;
 
 struct Arrival {
@@ -34,6 +36,10 @@ pub struct Judge {
     pages: BTreeMap<String, Vec<Time>>,
     /// Of each note that was made at the roots.
     arrivals: BTreeMap<(String, String, String), Arrival>,
+    /// What the list had when each of those came, by its date too, since the same words may be written again.
+    sights: BTreeMap<(String, String, String, Time), Seen>,
+    /// At rest, those of which no depot's staff saw all.
+    outgrown: BTreeSet<ExcursionId>,
     /// The ids of the windows before the last command. Notes are made at the roots just ahead of a command.
     earlier_windows: Vec<String>,
     /// The latest that the roots' time has been.
@@ -83,7 +89,10 @@ impl Judge {
             for note in it.notes().filter(|note| !is_staffs(note)) {
                 let after_end = it.end.filter(|&end| now < end.min(self.latest) - CLOCK_TOLERANCE);
                 let arrival = || Arrival { at: now, windows: self.earlier_windows.clone(), after_end };
-                self.arrivals.entry((text_of(id, state), note.by.clone(), note.note.clone())).or_insert_with(arrival);
+                let (text, by, words) = (text_of(id, state), note.by.clone(), note.note.clone());
+                let seen = Seen { id: text.clone(), extent: it.extent(id) };
+                self.sights.entry((text.clone(), by.clone(), words.clone(), note.at)).or_insert(seen);
+                self.arrivals.entry((text, by, words)).or_insert_with(arrival);
             }
         }
     }
@@ -172,7 +181,14 @@ impl Judge {
         Ok(())
     }
 
-    pub fn check_none_is_missed(&mut self, now: Time, state: &State, roster: &Roster) -> Result<()> {
+    pub fn check_none_is_missed(
+        &mut self,
+        now: Time,
+        outgrown: BTreeSet<ExcursionId>,
+        state: &State,
+        roster: &Roster,
+    ) -> Result<()> {
+        self.outgrown = outgrown;
         for (id, it) in state
             .excursions()
             .newest_first(None, false)
@@ -213,7 +229,16 @@ impl Judge {
             let times = [came.unwrap_or(note.at)].into_iter().chain(arrival.and_then(|it| it.after_end));
             times.map(move |time| (time, arrival.map(|it| &it.windows)))
         };
-        let (pages, notes) = (self.pages.get(&text), Vec::from_iter(it.notes().flat_map(made_at)));
+        let saw_it = |note: &&Acknowledgement| match self.sights.get(&(
+            text.clone(),
+            note.by.clone(),
+            note.note.clone(),
+            note.at,
+        )) {
+            Some(seen) => seen.covers(&text, extent, it.limit),
+            None => !is_staffs(note) || !self.outgrown.contains(&id),
+        };
+        let (pages, notes) = (self.pages.get(&text), Vec::from_iter(it.notes().filter(saw_it).flat_map(made_at)));
         ensure!(
             pages.is_some_and(|all| all.iter().any(|&at| from <= at)) || notes.iter().copied().any(could_page),
             "a page is missed: {text}, {id:?}, {extent:?}, is free from {free}, and has pages {pages:?} and notes {notes:?} at {now}, under {:?}",

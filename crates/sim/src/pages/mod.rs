@@ -103,9 +103,13 @@ impl World {
 
     /// Call at rest.
     pub fn check_pages(&mut self) -> Result<()> {
+        let (state, record) = (&self.control.state, self.control.state.excursions());
+        let all = record.newest_first(None, false).filter(|_| self.on_call.is_some());
+        let outgrown = all.filter(|&(id, it)| self.outgrew_its_notes((id, it), &record.text_of(state.catalog(), id)));
+        let outgrown = outgrown.map(|it| it.0).collect();
         let Some(on_call) = &mut self.on_call else { return Ok(()) };
         let time = self.control.time(self.now);
-        on_call.judge.check_none_is_missed(time, &self.control.state, &self.oracle.roster)?;
+        on_call.judge.check_none_is_missed(time, outgrown, &self.control.state, &self.oracle.roster)?;
         on_call.alertmanager.firing().try_for_each(|id| judge::check_may_fire(id, &self.control.state))
     }
 }

@@ -229,3 +229,47 @@ fn a_note_from_a_defrost_does_not_hush_the_siren_after_it_until_it_is_given_agai
     network.api("d1").post("/api/v1/excursions/acknowledge", &note).unwrap();
     until("it is hushed", || siren.lock().unwrap().heard.last().unwrap().1[0]["acknowledged"]["note"] == "seen");
 }
+
+#[test]
+fn the_command_line_adds_a_later_note_in_the_same_words() {
+    let network = Network::start_with(fleet_with_defrosts, &["--no-sensors"]);
+    eventually("the depot has its rules", || network.api("d1").get("/api/v1/excursions").ok());
+    warm_up(&network);
+    let id = await_excursion(&network, "d1", "sensor=t1")["id"].take();
+    let note =
+        || succeeded(network.cli("d1", &["excursions", "acknowledge", id.as_str().unwrap(), "--note", "checked"]));
+    let notes_at = |node| await_excursion(&network, node, "sensor=t1")["acknowledgements"].take();
+    note();
+    let first_at = notes_at("d1")[0]["at"].as_i64().unwrap();
+    let time = || network.api("d1").get("/api/v1/uplink").unwrap()["time"].as_i64().unwrap();
+    until("it is no longer taken for a retry", || time() > first_at + 2000);
+    note();
+    until("the roots have both", || notes_at("r1").as_array().unwrap().len() == 2);
+}
+
+/// The backlog pauses in a frost, behind a live reading that is too warm.
+#[test]
+fn both_lists_name_the_limit_that_a_split_excursion_is_past() {
+    let fleet = |folder: &Path| {
+        write_fleet(folder);
+        fs::write(folder.join("rules.toml"), "[range]\nwhen = 'value < 2 OR value > 8'\nfor = '30m'\n").unwrap();
+    };
+    let (network, start) = (Network::start_with(fleet, &["--no-sensors"]), now() - 300 * 60_000);
+    let send = |readings: &[(i64, i64)]| {
+        let reading =
+            |(minute, value): &(i64, i64)| json!({"sensor": "t1", "time": start + minute * 60_000, "value": value});
+        let batch = readings.iter().map(reading).collect();
+        eventually("the depot takes them", || network.api("d1").post("/api/v1/readings", &batch).ok());
+    };
+    let is_past = |above: Value, below: Value| {
+        let limits = |node| await_excursion(&network, node, "sensor=t1");
+        until("both lists have that limit", || {
+            ["d1", "r1"].map(limits).iter().all(|it| (&it["above"], &it["below"]) == (&above, &below))
+        });
+    };
+    send(&[(299, 9)]);
+    send(&[(60, -3), (80, -3)]);
+    is_past(json!(8.0), json!(null));
+    send(&[(95, -3), (100, 5)]);
+    is_past(json!(null), json!(2.0));
+}

@@ -47,7 +47,8 @@ impl Kept {
         let note = &self.note;
         let sight = note.sight.allowing_for(self.lead, note.acknowledgement.at);
         let listed = record.all().find(|it| it.id == filed_under);
-        let is_outdated = listed.is_some_and(|it| it.was_renewed_since(note.listed_to, note.sight));
+        let is_outdated =
+            listed.is_some_and(|it| it.extent.withdrawn.is_some() || it.was_renewed_since(note.listed_to, note.sight));
         let sight = Sight { was_explained: sight.was_explained || is_outdated, ..sight };
         DepotNote { listed_to: note.listed_to.max(logged_to), sight, ..note.clone() }
     }

@@ -92,17 +92,16 @@ impl Record {
         self.0.iter().filter(|it| !it.1.may_repeat).map(|(key, it)| (&*it.id, key.1)).collect()
     }
 
-    /// The id that a note's run has under the note's version of its rule, unless the note is filed under that.
+    /// The id of the run that has a note's first reading under the note's version of its rule, unless the note is filed under that.
     pub fn other_id_for(&self, note: &DepotNote, filed_under: &str, numbering: &Numbering) -> Option<&str> {
         let (rule, numbers) = (note.rule_id?, numbering.all_of_name(&note.sensor));
         let of_rule = numbers.iter().flat_map(|&no| self.0.range((no, rule, Time::MIN)..=(no, rule, Time::MAX)));
         let fit = |it: &LocalExcursion| {
-            let has = |to: Time| it.extent.overlaps(note.from, to.max(note.from + 1));
-            (it.id == note.excursion, it.id == filed_under, has(note.from), has(note.to))
+            (it.id == note.excursion, it.id == filed_under, it.extent.overlaps(note.from, note.from + 1))
         };
         let shown = of_rule.map(|it| it.1).filter(|it| !it.may_repeat && it.rule.name == note.rule);
-        let ((is_named, is_filed, _, overlaps), best) = shown.map(|it| (fit(it), it)).max_by_key(|it| it.0)?;
-        ((is_named || overlaps) && !is_filed).then_some(&best.id)
+        let ((is_named, is_filed, has_its_start), best) = shown.map(|it| (fit(it), it)).max_by_key(|it| it.0)?;
+        ((is_named || has_its_start) && !is_filed).then_some(&best.id)
     }
 
     fn as_the_roots_have_it<L: Log>(

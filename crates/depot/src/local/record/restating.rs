@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tiertrack_protocol::lists::Key;
 use tiertrack_query::{Candidate, Log, Placed, Restatement, Standing, Time};
 
-use super::{LocalExcursion, Record, run_numbers};
+use super::{LocalExcursion, Record, predicate_of, run_numbers};
 use crate::Depot;
 
 impl Record {
@@ -50,6 +50,8 @@ impl Record {
                 it.renewed_at = it.renewed_at.max(Some(at));
             }
             it.reshape(at, *extent);
+            it.limit =
+                predicate_of(&depot.numbering, *key).map_or(it.limit, |own| extent.extremes.limit_under(own, it.limit));
             (it.changed_at, it.is_interrupted) = (at, it.is_interrupted && !is_found);
         }
         for Placed { sensor, extent, .. } in placed.into_iter().filter(|it| it.holder.is_none()) {

@@ -92,7 +92,8 @@ impl Knots {
     }
 }
 
-/// Returns a step's events but for those of runs that lie wholly in `after < time <= to`, and that no other event rests on. `after` is no
+/// Returns a step's events but for those of runs that lie wholly in `after < time <= to`, and that no other event rests on. A run that
+/// late readings have restated is never left out: the depot has shown it under an id that the log alone would not give. `after` is no
 /// earlier than any reading before the step. `open_then` has the tracks whose runs the roots may have had open, by their stays' first numbers.
 pub fn withhold_ended(
     events: &[ExcursionEvent],
@@ -111,8 +112,8 @@ pub fn withhold_ended(
         });
         let (knot, end) = (knots.take(event.stage), event.stage.run().map(|it| it.1));
         knot.events.push(place);
-        knot.must_go |=
-            is_history(event) || matches!((event.stage, end), (Stage::Cut(_), _) | (_, Some(RunEnd::Cut(_))));
+        knot.must_go |= is_history(event)
+            || matches!((event.stage, end), (Stage::Cut(_) | Stage::Restated { .. }, _) | (_, Some(RunEnd::Cut(_))));
         match event.stage {
             Stage::Restated { from, .. } => heading = Some(from),
             Stage::Run { .. } => knot.times.start = heading.into_iter().fold(knot.times.start, Time::min),

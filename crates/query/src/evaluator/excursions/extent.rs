@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Extremes, RunEnd, Stage};
-use crate::{Limit, RuleId, Time};
+use crate::{Limit, Predicate, RuleId, Time};
 
 /// How far an excursion reaches, in time and in value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +40,14 @@ impl RunEnd {
     /// The first time that is not known to be in the run.
     pub fn limit(self) -> Time {
         self.time().map_or(Time::MAX, |time| time + Time::from(self == RunEnd::After(time)))
+    }
+}
+
+impl Extremes {
+    /// The limit that a run with these is past, if its rule is of that form. One that is past both keeps the one that it `had`.
+    pub fn limit_under(self, rule: &Predicate, had: Option<Limit>) -> Option<Limit> {
+        let passed = [self.max, self.min].map(|value| rule.limit_passed_by(value));
+        had.filter(|_| passed.contains(&had)).or(passed[0]).or(passed[1])
     }
 }
 

@@ -99,7 +99,7 @@ impl Track {
             self.find_again(monitor, series)?;
         }
         if let (Some(run), Some(proof)) = (&mut self.run, open) {
-            run.is_confirmed = matches!(proof, Proof::Sure | Proof::Thin);
+            run.is_confirmed = matches!(proof, Proof::Sure | Proof::Thin | Proof::ThinBy(_));
             self.is_in_doubt |= !run.is_confirmed;
         }
         if self.due_by(monitor, now).is_some()

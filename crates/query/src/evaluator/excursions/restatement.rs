@@ -9,7 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{ExcursionEvent, Extent, Extremes, RunEnd, Spells, Stage, Withdrawal};
-use crate::{RuleId, SensorNo, Time};
+use crate::{Millis, RuleId, SensorNo, Time};
 
 /// What a restated run's own readings show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,24 @@ pub enum Proof {
     IfListed,
     /// It is too short, unless an excursion that is listed goes on from it beyond the stretch, or was listed under a shorter `for`.
     IfLonger,
+    /// It is thin and open, and is short by so many seconds without that step. Readings in order prove it by then, and restate nothing.
+    ThinBy(u16),
+}
+
+impl Proof {
+    /// For an open run that is this much too short without its longest step.
+    pub(super) fn thin_by(millis: Millis) -> Proof {
+        Proof::ThinBy(u16::try_from(millis.unsigned_abs().div_ceil(1000)).unwrap_or(u16::MAX))
+    }
+
+    /// The longest that there is cause to wait for, if it is thin.
+    fn shortfall(self) -> Option<Millis> {
+        match self {
+            Proof::Thin => Some(Millis::MAX),
+            Proof::ThinBy(seconds) => Some(1000 * Millis::from(seconds)),
+            Proof::Sure | Proof::IfListed | Proof::IfLonger => None,
+        }
+    }
 }
 
 /// A [`Stage::Restated`], and the runs that follow it.
@@ -65,7 +83,8 @@ pub enum Standing {
 pub struct Placed {
     pub sensor: SensorNo,
     pub extent: Extent,
-    pub is_thin: bool,
+    /// If it is thin, the longest that its page has cause to wait.
+    pub thin_by: Option<Millis>,
     /// The place of the candidate that it has gone to, unless it is new.
     pub holder: Option<usize>,
     /// That was listed, and not withdrawn.
@@ -178,7 +197,7 @@ impl Restatement {
                 }
             }
             let was_listed = own.is_some_and(|it| it.extent.withdrawn.is_none() && !it.is_unlisted());
-            placed.push(Placed { sensor: run.sensor, extent, is_thin: run.proof == Proof::Thin, holder, was_listed });
+            placed.push(Placed { sensor: run.sensor, extent, thin_by: run.proof.shortfall(), holder, was_listed });
         }
         candidates.iter_mut().zip(is_held).filter(|it| !it.1).for_each(|it| it.0.give_up(&self.range));
         placed
@@ -193,7 +212,7 @@ impl Restatement {
         let later = (run.end == RunEnd::After(last)).then(|| at(last)).flatten();
         let from = |time: Time| &old[old.partition_point(|it| it.start < time)..];
         let counts = match run.proof {
-            Proof::Sure | Proof::Thin => true,
+            Proof::Sure | Proof::Thin | Proof::ThinBy(_) => true,
             Proof::IfListed => {
                 let place = old.len() - from(run.start).len();
                 old.iter().skip(place.saturating_sub(1)).take(2).any(|it| it.overlaps(run.start, run.end.limit()))

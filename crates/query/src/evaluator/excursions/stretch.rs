@@ -305,13 +305,15 @@ impl<'a> Reader<'a> {
         let timed = Vec::from_iter(readings().chain(ender.filter(|_| counts_ender)));
         let (first, last) = (timed[0], timed[timed.len() - 1]);
         let longest_step = timed.windows(2).map(|pair| pair[1].time - pair[0].time).max().unwrap_or(0);
+        let shortfall = terms.held_for - (last.time - first.time - longest_step);
         let has_stood = || {
             let first = Logged { logged_at: readings().map(|it| it.logged_at).fold(now, Time::min), ..first.logged };
             end == RunEnd::Open && self.monitor.confirms(self.track.sensor, (first, last.logged), now)
         };
         let proof = if last.time - first.time >= terms.held_for {
             match timed.iter().any(|it| Some(it.logged_at) > terms.since) {
-                true if last.time - first.time - longest_step < terms.held_for => Proof::Thin,
+                true if shortfall > 0 && end == RunEnd::Open => Proof::thin_by(shortfall),
+                true if shortfall > 0 => Proof::Thin,
                 true => Proof::Sure,
                 false => Proof::IfListed,
             }

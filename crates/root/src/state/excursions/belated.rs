@@ -42,7 +42,7 @@ impl State {
     pub(super) fn take_belated(&mut self, report: Report, belated: Vec<ExcursionEvent>) {
         let first = |event: &ExcursionEvent| report.relabels.stay(&event.sensor)[0];
         let as_found = |event: ExcursionEvent| match event.stage {
-            Stage::Run { start, end, proof: RunProof::Sure | RunProof::Thin } => {
+            Stage::Run { start, end, proof: RunProof::Sure | RunProof::Thin | RunProof::ThinBy(_) } => {
                 ExcursionEvent { stage: Stage::Found { start, end }, ..event }
             }
             _ => event,

@@ -8,6 +8,9 @@
 //! audit log shows it, and it is kept until its run is listed. So is one that was written just after an edit of a rule, on a run that
 //! the new version has yet to confirm. Meanwhile it is on the excursion that the edit has cut.
 //!
+//! **A note stays with the reading that its excursion began at.** If the roots lack its id, it goes to the excursion that holds that reading, and
+//! answers its page only if it begins there too. Its author has seen no other.
+//!
 //! **Under each version of a rule, a note is placed once.** Late readings may change which excursion its id and times lead to, so where it went is kept.
 
 use std::collections::BTreeSet;
@@ -175,7 +178,12 @@ impl State {
 
     fn judge_depot_note(&mut self, id: ExcursionId, note: &DepotNote, most: Weight) {
         let (at, seen_from) = (note.acknowledgement.at, note.acknowledgement.at - note.sight.age);
-        let counts = self.excursions.get(id).is_some_and(|it| !it.is_worse_than_seen(note));
+        let is_as_seen = |it: &Excursion| {
+            let is_longer = note.sight.was_over && !it.is_cut && it.end > Some(it.start(id) + note.to - note.from);
+            !is_longer && (it.start(id) == note.from || self.excursions.text_of(&self.catalog, id) == note.excursion)
+        };
+        let counts = |it: &Excursion| !it.is_worse_than_seen(note) && (self.is_as_release_0_6() || is_as_seen(it));
+        let counts = self.excursions.get(id).is_some_and(counts);
         if self.is_as_release_0_5() {
             self.date_note(id, at, counts.then_some(seen_from), false);
         } else if counts {
@@ -237,7 +245,7 @@ impl State {
         }
     }
 
-    /// The excursion that a note has been put on, or else the one with its id, or else the one that has the same run. Of that run's parts, it is the one with its start.
+    /// The excursion that a note has been put on, or else the one with its id, or else the one that holds its first reading.
     /// Also whether it is one of the first two, under the note's version of the rule. No later report can then change it.
     fn subject_of(&self, depot: DepotId, note: &DepotNote) -> Option<(ExcursionId, bool)> {
         let (record, places) = (&self.excursions, self.catalog.places_of([&*note.sensor]));
@@ -260,7 +268,8 @@ impl State {
             let may_end_first = extent.start < note.from && (it.end.is_none() || it.is_cut) && !note.sight.was_over;
             let is_uncounted =
                 cursor.pending > 0 && (cursor.newest < note.from || may_end_first) && !self.is_as_release_0_5();
-            let has_its_run = extent.overlaps(note.from, note.to.max(note.from + 1)) && !is_uncounted;
+            let limit = if self.is_as_release_0_6() { note.to.max(note.from + 1) } else { note.from + 1 };
+            let has_its_run = extent.overlaps(note.from, limit) && !is_uncounted;
             (is_placed || is_named || has_its_run).then_some((
                 (is_placed || is_named) && has_its_rule,
                 has_its_rule,

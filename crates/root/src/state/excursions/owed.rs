@@ -108,7 +108,11 @@ impl Excursion {
         let is_paid = self.is_withdrawn() || notice.has_paged(noticed_at) || is_taken && self.end > Some(stretch.end);
         Some(OwedPage {
             noticed_at,
-            since: freed_at.max(renewed_at).unwrap_or(Time::MIN).max(self.listed_at),
+            since: freed_at
+                .max(renewed_at)
+                .max(self.thin_until.filter(|&until| until <= now))
+                .unwrap_or(Time::MIN)
+                .max(self.listed_at),
             is_held: self.is_held_within(held, now..now + 1) && (self.end.is_none() || !is_paid),
             is_taken,
             is_paid,

@@ -19,7 +19,7 @@ use crate::{Change, Command, Delivered, LeaderClock, Notice};
 const T: Time = 1_800_000_000_000;
 const LAST: Time = 300;
 
-fn at(second: Time) -> Time {
+pub(super) fn at(second: Time) -> Time {
     T + 1000 * second
 }
 
@@ -33,7 +33,7 @@ fn fleet(kind: &str) -> Fleet {
     }
 }
 
-fn founded() -> State {
+pub(super) fn founded() -> State {
     let rule = RuleText { when: "value > 8".into(), held_for: "5s".into(), ..RuleText::default() };
     let catalog = Catalog::found(&fleet("spare"), &Default::default()).unwrap();
     let (mut state, catalog) = (State::default(), catalog.with_rules(&[("r".into(), rule)].into()).unwrap().into());
@@ -41,7 +41,7 @@ fn founded() -> State {
     state
 }
 
-fn change(state: &mut State, second: Time, change: Change) {
+pub(super) fn change(state: &mut State, second: Time, change: Change) {
     state.apply(Command::Admin { who: "shift".into(), time: at(second), change });
 }
 
@@ -51,7 +51,7 @@ fn window(Range { start, end }: Range<Time>) -> Change {
     Change::Maintain(Maintenance::Add(window.into()))
 }
 
-fn report(state: &mut State, depot: DepotId, second: Time, events: &[ExcursionEvent]) {
+pub(super) fn report(state: &mut State, depot: DepotId, second: Time, events: &[ExcursionEvent]) {
     let (before, version) = (state.cursor(depot), state.catalog.version);
     let cursor = &mut state.depots[depot as usize].reported.cursor;
     (cursor.time, cursor.fleet, cursor.version) = (at(second), version, version);
@@ -59,7 +59,7 @@ fn report(state: &mut State, depot: DepotId, second: Time, events: &[ExcursionEv
     state.take_excursions(depot, before, events);
 }
 
-fn event(second: Time, stage: Stage) -> ExcursionEvent {
+pub(super) fn event(second: Time, stage: Stage) -> ExcursionEvent {
     ExcursionEvent { at: at(second), stage, extremes: Some(Extremes::of(9000)), ..ExcursionEvent::default() }
 }
 
@@ -79,9 +79,9 @@ fn depot_note(start: Time, written: Time) -> DepotNote {
     }
 }
 
-/// Its depot had the run under an id of its own, and the roots have since listed an earlier part of what its author saw.
+/// Its depot had the run under an id of its own. The roots list a later part of what its author saw, and then the first.
 #[test]
-fn a_note_that_comes_again_stays_on_the_part_of_its_run_that_has_it() {
+fn a_note_that_comes_again_is_only_on_the_part_that_has_its_first_reading() {
     let (mut state, note) = (founded(), depot_note(10, 70));
     for (second, start, end) in [(80, 40, 60), (90, 10, 20)] {
         report(&mut state, 0, second, &[event(second, Stage::Found { start: at(start), end: RunEnd::At(at(end)) })]);
@@ -89,7 +89,18 @@ fn a_note_that_comes_again_stays_on_the_part_of_its_run_that_has_it() {
     }
     let record = state.excursions();
     let notes = record.newest_first(None, false).map(|(id, it)| (id.start, it.notes().count()));
-    assert_eq!(Vec::from_iter(notes), [(at(40), 1), (at(10), 0)]);
+    assert_eq!(Vec::from_iter(notes), [(at(40), 0), (at(10), 1)]);
+}
+
+#[test]
+fn a_note_under_another_id_answers_only_an_excursion_that_begins_where_its_own_did() {
+    for (start, is_taken) in [(10, false), (40, true)] {
+        let mut state = founded();
+        report(&mut state, 0, 80, &[event(80, Stage::Confirmed(at(start)))]);
+        assert_eq!(state.take_depot_note(0, &depot_note(40, 70)), Outcome::Taken);
+        let pages = Vec::from_iter(state.pages().owed(at(80)).map(|it| it.2.is_taken));
+        assert_eq!((noted(&state), pages), (vec![at(start)], vec![is_taken]));
+    }
 }
 
 /// The start in the id of each excursion that has notes, once for each.

@@ -85,18 +85,24 @@ impl State {
                 self.list_restated(ids[place], candidate.extent, true, ended);
             }
         }
-        for Placed { sensor, extent, is_thin, holder, was_listed } in placed {
+        for Placed { sensor, extent, thin_by, holder, was_listed } in placed {
             let id = holder.map_or(ExcursionId { start: extent.start, sensor, ..id }, |place| ids[place]);
             if holder.is_none_or(|place| candidates[place].standing == Standing::Unlisted) {
                 let may_change = holder.is_some() || self.is_shared_at(heading.rule, heading.at);
                 self.list_restated(id, extent, may_change, ended);
             }
-            let wait = self.catalog.rules.get(heading.rule).map_or(0, |it| it.terms.held_for.min(LONGEST_WAIT));
+            let longest = self.catalog.rules.get(heading.rule).map_or(0, |it| it.terms.held_for.min(LONGEST_WAIT));
             let Some(old) = self.excursions.get(id) else { continue };
-            let until = if was_listed { old.thin_until } else { self.ticked_at.map(|now| now + wait) };
+            let until = self.ticked_at.map(|now| now + thin_by.unwrap_or(0).min(longest));
+            // The end of a wait is kept, since escalation counts from it.
+            let until = match was_listed {
+                true if self.is_as_release_0_6() => old.thin_until.filter(|_| thin_by.is_some()),
+                true => old.thin_until.min(until),
+                false => until.filter(|_| thin_by.is_some()),
+            };
             // It may have the values of any number that the others had, and a former owner must not be shown them.
             let last_told = old.last_told.max(last_told.max(Some(sensor)).filter(|_| numbers.len() > 1));
-            let new = (until.filter(|_| is_thin), last_told);
+            let new = (until, last_told);
             if new != (old.thin_until, old.last_told) {
                 let it = self.excursions.amend(id);
                 (it.thin_until, it.last_told) = new;
@@ -183,13 +189,18 @@ impl State {
     }
 
     fn set_extent(&mut self, id: ExcursionId, new: Extent, joins_a_waiting_one: bool) {
+        let rule = self.catalog.rules.get(id.rule).filter(|_| !self.is_as_release_0_6());
         let (record, now) = (&mut *self.excursions, self.ticked_at.unwrap_or(id.start));
         let Some(it) = record.get(id).filter(|it| it.extent(id) != new || joins_a_waiting_one) else { return };
+        let limit = match rule.filter(|_| new.extremes != it.extremes) {
+            Some(rule) => new.extremes.limit_under(&self.catalog.predicate_of(rule, id.depot, id.sensor), it.limit),
+            None => it.limit,
+        };
         let (old, was_never_sent) = (it.extent(id), it.awaits_proof(now) && it.awaits_proof(now + CLOCK_TOLERANCE));
         let has_grown = joins_a_waiting_one || new.is_worse_than(old, it.limit);
         let outgrows_its_note = has_grown && it.is_acknowledged();
         record.recounting(id, |it| {
-            (it.withdrawn, it.reaches_to) = (new.withdrawn, None);
+            (it.withdrawn, it.reaches_to, it.limit) = (new.withdrawn, None, limit);
             it.is_explained &= new.withdrawn.is_none();
         });
         record.reshape(id, new);

@@ -146,8 +146,7 @@ pub fn run(Args { action, filter, output }: Args) -> anyhow::Result<()> {
         None => output.print(filter.page(&client, None)?, describe),
         Some(Action::Export(after)) => export(&client, &after.or(filter)),
         Some(Action::Acknowledge { ids, note }) => {
-            // It tells a note in an earlier one's words from a retry. It is the roots' time, since this machine's clock may be wrong.
-            let seen_at = client.get("/api/v1/sources?limit=0").ok().and_then(|it| it["time"].as_i64());
+            let seen_at = time_at(&client).context("cannot learn the time, which tells a new note from a retry")?;
             client.post("/api/v1/excursions/acknowledge", &json!({"ids": ids, "note": note, "seen_at": seen_at}))?;
             output.print(json!({"acknowledged": ids}), |_: Value| format!("Acknowledged {}.\n", ids.join(", ")))
         }
@@ -160,6 +159,18 @@ pub fn run(Args { action, filter, output }: Args) -> anyhow::Result<()> {
             })
         }
     }
+}
+
+/// That of the node, which dates the note, since this machine's clock may be wrong.
+fn time_at(client: &Client) -> anyhow::Result<i64> {
+    let reply = match client.get("/api/v1/sources?limit=0") {
+        // It is a depot.
+        Err(Error::Refused { status: 404, .. }) => client.get("/api/v1/uplink"),
+        // A root that has just changed its leader cannot yet say which depots are stale.
+        Err(Error::Refused { status: 503, .. }) => client.get("/api/v1/status"),
+        reply => reply,
+    };
+    reply?["time"].as_i64().context("the reply has no time")
 }
 
 /// A depot takes a day at a time, and may first have to fetch that.
