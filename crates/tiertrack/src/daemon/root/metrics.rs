@@ -94,7 +94,7 @@ fn rows(out: &mut DescriptorEncoder, of_queries: &[Answer], answers: &Answers) -
             let begun = window.iter().filter(|row| answer.partial_since(row).is_none_or(|since| since <= answers.time));
             let ours = Vec::from_iter(OUR_LABELS.into_iter().chain(answer.aliases.first().map(|_| "aggregate")));
             rows.extend(begun.map(|row| {
-                let group = row.group.iter().map(|(name, value)| label(&label_name(name, &ours), value));
+                let group = column_labels(row.group.iter(), &ours).map(|(name, value)| (name, value.into()));
                 let since = answer.partial_since(row).map(|since| label("partial_since", &rfc3339(since)));
                 let ago = row.window.map(|_| label("windows_ago", &ago.to_string()));
                 (
@@ -153,14 +153,24 @@ fn label(name: &str, value: &str) -> (String, String) {
     (name.into(), value.into())
 }
 
-/// A column's name as a label's. One that Prometheus would refuse, or that we use ourselves, is spelled in hex.
-pub(super) fn label_name(column: &str, taken: &[&str]) -> String {
-    let is_plain = column.starts_with(|first: char| first.is_ascii_alphabetic())
-        && column.chars().all(|letter| letter.is_ascii_alphanumeric() || letter == '_');
-    if is_plain && column != "query" && !taken.contains(&column) {
-        return column.into();
-    }
-    column.bytes().fold("_x".into(), |name: String, byte| format!("{name}{byte:02x}"))
+/// Columns and their texts as labels. In a name, `_` stands for each space or sign. One that Prometheus would still refuse, or that would be
+/// ours or another column's, is spelled in hex.
+pub(super) fn column_labels<'a>(
+    columns: impl Iterator<Item = (&'a String, &'a String)> + Clone,
+    taken: &[&str],
+) -> impl Iterator<Item = (String, &'a str)> {
+    let plain = |column: &str| column.replace(|it: char| it.is_ascii() && !it.is_ascii_alphanumeric(), "_");
+    columns.clone().map(move |(column, text)| {
+        let name = plain(column);
+        let is_valid = name.is_ascii() && name.starts_with(|first: char| first.is_ascii_alphabetic());
+        let is_shared = name != *column && columns.clone().any(|(other, _)| other != column && plain(other) == name);
+        match is_valid && !is_shared && name != "query" && !taken.contains(&&*name) {
+            true => (name, text.as_str()),
+            false => {
+                (column.bytes().fold("_x".into(), |name: String, byte| format!("{name}{byte:02x}")), text.as_str())
+            }
+        }
+    })
 }
 
 fn gauge(
@@ -196,9 +206,12 @@ mod tests {
 
     #[test]
     fn any_column_makes_a_valid_label() {
-        assert_eq!(
-            ["product_line", "query", "a b"].map(|it| label_name(it, &[])),
-            ["product_line", "_x7175657279", "_x612062"]
-        );
+        let names = |columns: &[&str]| {
+            let columns = Vec::from_iter(columns.iter().map(|it| it.to_string()));
+            Vec::from_iter(column_labels(columns.iter().zip(&columns), &["past_limit"]).map(|it| it.0)).join(" ")
+        };
+        assert_eq!(names(&["product_line", "Store No", "cost-centre"]), "product_line Store_No cost_centre");
+        assert_eq!(names(&["query", "é", "1", "past limit"]), "_x7175657279 _xc3a9 _x31 _x70617374206c696d6974");
+        assert_eq!(names(&["a_b", "a b", "a-b"]), "a_b _x612062 _x612d62");
     }
 }

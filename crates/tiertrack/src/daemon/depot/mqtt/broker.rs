@@ -25,6 +25,9 @@ use super::lending::{Lending, OneSession};
 use super::{HungUp, KEEP_ALIVE, hung_up_if_reset};
 use crate::pki::{provider, read_certificates, read_pem};
 
+/// AWS IoT Core takes one CONNECT a second under each client id. The rest allows for its clock.
+const CONNECT_PACE: Duration = Duration::from_millis(1200);
+
 #[derive(clap::Args, Clone, Debug)]
 #[group(id = "mqtt_options")]
 #[command(next_help_heading = "MQTT")]
@@ -183,7 +186,14 @@ impl Broker {
             bail!(OneSession);
         }
         // This also ends the session that was just begun.
-        let connection = open(unused, true).await?.0;
+        let connection = match open(unused, true).await {
+            Ok((connection, _)) => connection,
+            // The broker took this name just now, so it may only be pacing it.
+            Err(_) => {
+                tokio::time::sleep(CONNECT_PACE).await;
+                open(unused, true).await?.0
+            }
+        };
         let Some(suffix) = suffix else { return Ok(connection) };
         drop(connection);
         Ok(open(suffix, true).await?.0)

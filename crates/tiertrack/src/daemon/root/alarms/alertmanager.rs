@@ -26,7 +26,7 @@ use super::health::FAILING_FOR;
 use super::{ROUND, leftovers};
 use crate::daemon::root::Root;
 use crate::daemon::root::handle::blocking;
-use crate::daemon::root::metrics::label_name;
+use crate::daemon::root::metrics::column_labels;
 use crate::utc::rfc3339;
 
 /// Alertmanager keeps alerts only in memory, so after its restart it needs them again.
@@ -365,7 +365,7 @@ fn alert(trouble: &Trouble, episode: &Episode, now: Time) -> Value {
     let mut name = name.to_owned();
     if let Subject::Row(row) = subject {
         labels.extend(row.limit.map(|side| ("past_limit".into(), side.name())));
-        labels.extend(row.group.iter().map(|(column, value)| (label_name(column, &OUR_LABELS), value.as_str())));
+        labels.extend(column_labels(row.group.iter(), &OUR_LABELS));
         name = row.group.values().fold(name, |name, value| format!("{name} {value}"));
     }
     // Alertmanager drops these too.

@@ -13,7 +13,7 @@ use tiertrack_root::{Excursion, Notice, OwedPage};
 
 use super::contact::period;
 use crate::daemon::excursions::ListedExcursion;
-use crate::daemon::root::metrics::label_name;
+use crate::daemon::root::metrics::column_labels;
 use crate::utc::rfc3339;
 
 pub const NAMES: [&str; 3] = ["TiertrackExcursion", "TiertrackAcknowledged", "TiertrackUnacknowledged"];
@@ -67,7 +67,7 @@ pub fn labels(name: &str, it: &ListedExcursion, notice: &Notice, page: OwedPage)
     let ours = [name, notice.severity.as_deref().unwrap_or(DEFAULT_SEVERITY), id, rule, sensor, depot];
     let ours = ours.into_iter().chain(noticed_at.as_deref());
     let mut labels: BTreeMap<_, _> = OUR_LABELS.map(String::from).into_iter().zip(ours).collect();
-    labels.extend(notice.labels.iter().map(|(name, text)| (label_name(name, &OUR_LABELS), text.as_str())));
+    labels.extend(column_labels(notice.labels.iter().map(|(name, text)| (name, text)), &OUR_LABELS));
     labels.retain(|_, text| !text.is_empty());
     json!(labels)
 }

@@ -1,7 +1,12 @@
 //! The open excursions, as a retained message.
 
+use std::collections::HashMap;
+use std::sync::mpsc;
+use std::time::Instant;
+
 use serde_json::Value;
 
+use super::stand_in::{next_packet, refuses_version_5, send_packet, stand_in_for_broker};
 use super::*;
 use crate::on_site::{await_excursion, cut_off, fleet_with_defrosts, warm_up};
 
@@ -51,4 +56,33 @@ fn the_retained_alarm_is_right_after_a_restart_of_the_broker_or_the_depot() {
     until("it is silent", || retained(&broker) == Some(json!({"open": []})));
     let unusable = network.api("d1").get("/api/v1/mqtt/unusable").unwrap();
     assert!(unusable.as_array().unwrap().iter().all(|it| it["topic"] != TOPIC), "{unusable}");
+}
+
+#[test]
+fn the_siren_is_told_at_a_broker_that_takes_one_connect_a_second_from_each_client() {
+    let mut network = Network::start_with(fleet_with_defrosts, &["--no-sensors"]);
+    network.node_mut("d1").command.push(format!("--alarm-topic={TOPIC}"));
+    let (listener, (publish, published)) = (stand_in_for_broker(&mut network), mpsc::channel());
+    thread::spawn(move || {
+        let mut last = HashMap::new();
+        for mut stream in listener.incoming().flatten() {
+            let first = (!refuses_version_5(&mut stream)).then(|| next_packet(&mut stream)).flatten();
+            let Some(Packet::Connect(connect)) = first else { continue };
+            let is_early = last.insert(connect.client_id, Instant::now()).is_some_and(|at| at.elapsed().as_secs() < 1);
+            drop(stream.write_all(&[0x20, 2, 0, if is_early { 3 } else { 0 }]));
+            let publish = publish.clone();
+            thread::spawn(move || {
+                while let Some(packet) = next_packet(&mut stream) {
+                    match packet {
+                        Packet::Subscribe(request) => drop(stream.write_all(&[0x90, 3, 0, request.pkid as u8, 1])),
+                        Packet::PingReq => send_packet(&mut stream, Packet::PingResp),
+                        Packet::Publish(message) => drop(publish.send(message.payload)),
+                        _ => {}
+                    }
+                }
+            });
+        }
+    });
+    let message = eventually("the siren is told", || published.try_recv().ok());
+    assert_eq!(serde_json::from_slice::<Value>(&message).unwrap(), json!({"open": []}));
 }
