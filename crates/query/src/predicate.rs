@@ -219,6 +219,15 @@ impl Predicate {
         Predicate(steps.into())
     }
 
+    /// As it was before [`Predicate::apart_from`].
+    pub(crate) fn without_apart(&self) -> Predicate {
+        let mut plain = self.clone();
+        if self.is_apart_from_any() {
+            Arc::make_mut(&mut plain.0).cuts.pop();
+        }
+        plain
+    }
+
     fn apart(&self) -> Option<&[u8]> {
         if let Term::Apart(bits) = &self.0.cuts.last()?.1.first { Some(bits) } else { None }
     }

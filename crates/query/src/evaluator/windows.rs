@@ -57,6 +57,15 @@ impl Total {
 /// The totals of one rhythm's windows, by slot. Readings are at most a minute ahead, so few windows are open.
 type Open = BTreeMap<Time, Vec<Total>>;
 
+/// How a total has folded one sensor's readings so far.
+#[derive(PartialEq, Eq, Hash)]
+struct Member {
+    sensor: SensorNo,
+    predicate: Predicate,
+    /// Its other numbers whose readings it has not taken for `previous`. A relabel adds none, until the new one has read.
+    apart_from: Vec<SensorNo>,
+}
+
 /// By rhythm.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Windows(Vec<Open>);
@@ -96,7 +105,7 @@ impl Windows {
                         .for_each(|(function, slot): (_, usize)| _ = sources.entry(function).or_insert((open, slot)));
                 }
             }
-            let mut carried = (!sources.is_empty()).then(Open::new)?;
+            let mut carried = Open::new();
             let functions = rhythm.measures.iter().map(|&no| function(new, no, &heard)).enumerate();
             for (slot, function) in functions.filter(|(_, (_, members))| !members.is_empty()) {
                 let &(open, old_slot) = sources.get(&function)?;
@@ -216,10 +225,15 @@ fn merge_into(spans: &mut Spans<MeasureNo>, key: Key<MeasureNo>, fold: Fold, spa
 }
 
 /// All that decides a measure's total in a given window.
-fn function(plan: &Plan, no: MeasureNo, heard: impl Fn(SensorNo) -> bool) -> (Fold, Vec<(SensorNo, &Predicate)>) {
+fn function(plan: &Plan, no: MeasureNo, heard: impl Fn(SensorNo) -> bool) -> (Fold, Vec<Member>) {
     let measure = &plan.layout.measures[no as usize];
     let members = measure.members().filter(|&(sensor, _)| heard(sensor));
-    (measure.rule.fold, members.map(|(sensor, predicate)| (sensor, plan.predicate(predicate))).collect())
+    let member = |(sensor, predicate): (SensorNo, _)| {
+        let (predicate, stay) = (plan.predicate(predicate), plan.relabels.stay(&sensor).iter().enumerate());
+        let apart_from = stay.filter(|&(place, &other)| predicate.is_apart_from(place) && heard(other));
+        Member { sensor, predicate: predicate.without_apart(), apart_from: apart_from.map(|it| *it.1).collect() }
+    };
+    (measure.rule.fold, members.map(member).collect())
 }
 
 fn spans(
