@@ -26,6 +26,9 @@ pub(crate) enum Aggregate {
     Of(Fold, Expression),
     /// The mean rate of ageing in one of the bands of [`kinetic`], at these temperatures.
     Ageing(u8, Expression),
+    /// The `count(*)` behind a `count(DISTINCT …)`, in which a reading keeps its `previous` when the counted text changes. Releases before
+    /// 0.7.0 made a plain one, and what depots have reported of their queries rests on that.
+    Distinct,
 }
 
 /// A row's numbers, in the units that people use. The truth is between `low` and `high`.
@@ -83,7 +86,7 @@ impl Aggregate {
             Aggregate::Plain(fold) | Aggregate::Of(fold, _) => *fold,
             Aggregate::Share { .. } | Aggregate::Ageing(..) => Fold::Mean,
             Aggregate::Elapsed => Fold::Sum,
-            Aggregate::Percentile(_) => Fold::Count,
+            Aggregate::Percentile(_) | Aggregate::Distinct => Fold::Count,
         }
     }
 
@@ -100,8 +103,10 @@ impl Aggregate {
     pub fn terms<'a>(&self, fold: Fold, filter: &Predicate, text: &impl Fn(Label) -> &'a str) -> Predicate {
         let everything = Predicate::constant(true);
         match self {
-            Aggregate::Plain(Fold::Count) if fold != Fold::Count => filter.giving(Term::One, &everything),
-            Aggregate::Plain(_) | Aggregate::Percentile(_) => filter.clone(),
+            Aggregate::Plain(Fold::Count) | Aggregate::Distinct if fold != Fold::Count => {
+                filter.giving(Term::One, &everything)
+            }
+            Aggregate::Plain(_) | Aggregate::Percentile(_) | Aggregate::Distinct => filter.clone(),
             Aggregate::Share { holds, fails } => filter
                 .giving(Term::Null, &everything)
                 .giving(Term::One, &holds.residue(text))
@@ -148,9 +153,10 @@ impl Aggregate {
         let estimate = Estimate::of(fold, cells[0]).or(is_zero_if_empty.then_some(Estimate::ZERO))?;
         Some(match self {
             Aggregate::Share { .. } => estimate.clamp(0.0, 1.0),
-            Aggregate::Elapsed | Aggregate::Plain(Fold::Count) | Aggregate::Of(Fold::Count, _) => {
-                estimate.clamp(0.0, f64::MAX)
-            }
+            Aggregate::Elapsed
+            | Aggregate::Distinct
+            | Aggregate::Plain(Fold::Count)
+            | Aggregate::Of(Fold::Count, _) => estimate.clamp(0.0, f64::MAX),
             _ => estimate,
         })
     }

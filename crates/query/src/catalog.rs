@@ -6,13 +6,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_mapping::Definition;
 
+use crate::aggregate::Aggregate;
 use crate::condition::Label;
 use crate::query::Flaw;
 use crate::retirements::Retirements;
 use crate::sql::Schema;
 use crate::{
-    Cell, Compiler, Fleet, Layout, Lineage, Problems, Queries, Query, QueryId, QueryText, RuleSet, Sensor, SensorNo,
-    Shared, Stays, Time, Version,
+    Cell, Compiler, Edition, Fleet, Fold, Layout, Lineage, Problems, Queries, Query, QueryId, QueryText, RuleSet,
+    Sensor, SensorNo, Shared, Stays, Time, Version,
 };
 
 /// An index into [`Catalog::depots`]. Never reused.
@@ -189,6 +190,10 @@ impl Catalog {
             None => self.has_room().map_err(|flaw| flaw.problems(name))?,
         }
         parts.iter_mut().for_each(|part| part.born = self.version + 1);
+        for part in parts.iter_mut().filter(|it| it.aggregate == Aggregate::Distinct && self.edition < Edition::Present)
+        {
+            part.aggregate = Aggregate::Plain(Fold::Count);
+        }
         // Which retired sensors it has depends on where it begins, and how far back a sliding one may begin depends on its groups.
         let most_sensors = self.depots.iter().map(|depot| depot.sensors.len()).max().unwrap_or(0);
         let from = text.start().expect("it has been compiled");
@@ -203,6 +208,12 @@ impl Catalog {
         self.version += 1;
         self.queries.retain(|_, old| old.name != name);
         Ok(self.insert(parts))
+    }
+
+    /// Whether release 0.6.0 would make another query of this.
+    pub fn query_needs_present_edition(&self, name: &str, text: &QueryText) -> bool {
+        let parts = Query::compile(name, text, &self.schema).unwrap_or_default();
+        parts.iter().any(|part| part.aggregate == Aggregate::Distinct)
     }
 
     pub fn delete_query(&mut self, name: &str) -> Option<QueryId> {

@@ -15,6 +15,7 @@ use indexmap::IndexSet;
 use smallvec::SmallVec;
 
 use crate::classes::{ClassNo, Classes};
+use crate::condition::Label;
 use crate::matcher::{Match, Matcher};
 use crate::rules::MonitorCompiler;
 use crate::{
@@ -42,8 +43,8 @@ struct Source<'a> {
     recipe: Arc<Recipe>,
     /// Twins have the same. It stands for the recipe, and for windows the version too, since a depot sends their entries from then.
     kind: u32,
-    /// It reads `previous`, and groups by a label.
-    parts_stays: bool,
+    /// See [`Query::parts_stays_by`].
+    parts_stays_by: Vec<Label>,
 }
 
 /// Numbers the different lists of sensors, and of their predicates, at one depot.
@@ -73,7 +74,7 @@ impl<'a> Compiler<'a> {
             let (recipe, next) = (query.recipe(), kinds.len() as u32);
             let kind = kinds.entry((recipe, query.rule.every.and(Some(query.born))));
             let (recipe, kind) = kind.or_insert_with(|| (Arc::new(recipe), next)).clone();
-            Source { id, query, recipe, kind, parts_stays: query.parts_stays() }
+            Source { id, query, recipe, kind, parts_stays_by: query.parts_stays_by() }
         }));
         Compiler {
             catalog,
@@ -130,15 +131,15 @@ impl<'a> Compiler<'a> {
         let (relabels, mut apart) =
             (std::cell::LazyCell::new(|| catalog.relabels_at(depot)), IndexSet::<_, RandomState>::default());
         self.matcher.scan(depot, |classes, matches| {
-            let Source { id, query, recipe, kind, parts_stays } =
+            let Source { id, query, recipe, kind, parts_stays_by } =
                 sources.next().expect("the matcher has as many queries");
             for cell in matches.chunk_by(|a, b| a.group == b.group) {
                 let list = members.list_of(classes, cell);
                 let mut filter = members.filter_of(classes, cell, list);
-                if *parts_stays && !relabels.is_empty() {
+                if !parts_stays_by.is_empty() && !relabels.is_empty() {
                     let is_other = |a: SensorNo, b: SensorNo| {
                         let text = |no: SensorNo, label| catalog.label(entry, no.into(), label);
-                        query.group_by.iter().any(|&label| text(a, label) != text(b, label))
+                        parts_stays_by.iter().any(|&label| text(a, label) != text(b, label))
                     };
                     filter = members.with_predicates(list, filter, |no, predicate| {
                         let others = Vec::from_iter(relabels.stay(&no).iter().map(|&other| is_other(no, other)));

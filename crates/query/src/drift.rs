@@ -80,7 +80,7 @@ impl Query {
     pub(crate) fn terms(&self) -> Ends {
         let values = Ends::ANY.given(&self.condition);
         match &self.aggregate {
-            Aggregate::Plain(Fold::Count) | Aggregate::Of(Fold::Count, _) => Ends(1.0, 1.0),
+            Aggregate::Plain(Fold::Count) | Aggregate::Of(Fold::Count, _) | Aggregate::Distinct => Ends(1.0, 1.0),
             Aggregate::Plain(_) | Aggregate::Percentile(_) => values,
             Aggregate::Share { .. } => Ends::TRUTH,
             Aggregate::Elapsed | Aggregate::Ageing(..) => Ends::POSITIVE,

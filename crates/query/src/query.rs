@@ -117,7 +117,7 @@ pub struct Query {
     pub(crate) compound: Option<Compound>,
     /// It is also grouped by a last column, whose different texts are what its rows count.
     #[serde(default)]
-    pub(crate) counts_distinct: bool,
+    pub counts_distinct: bool,
 }
 
 /// The author's own words, for giving back.
@@ -182,6 +182,8 @@ impl Query {
         let parts =
             parsed.parts.into_iter().zip(cells).zip(0..).map(|((Part { aggregate, distinct }, cells), part)| {
                 let Cells { fold, scale, allowance, histogram } = cells;
+                let is_distinct = distinct.is_some() && parsed.condition.reads_previous();
+                let aggregate = if is_distinct { Aggregate::Distinct } else { aggregate };
                 let group_by = Vec::from_iter(parsed.group_by.iter().copied().chain(distinct));
                 Query {
                     name: name.into(),
@@ -256,12 +258,16 @@ impl Query {
         conditions.flat_map(Condition::labels).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// Whether a relabel can take a sensor to another of its groups, and its reading's `previous` would then come from the last.
-    pub(crate) fn parts_stays(&self) -> bool {
+    /// The labels whose change takes a sensor to another of its rows, where its reading's `previous` would come from the last.
+    pub(crate) fn parts_stays_by(&self) -> Vec<Label> {
         let inner = self.aggregate.conditions();
-        self.group_by.iter().any(|label| matches!(label, Label::OfSensor(_) | Label::OfDepot(_)))
-            && (self.aggregate == Aggregate::Elapsed
-                || inner.iter().chain([&self.condition]).any(Condition::reads_previous))
+        let reads_previous = self.aggregate == Aggregate::Elapsed
+            || inner.iter().chain([&self.condition]).any(Condition::reads_previous);
+        let own = &self.group_by[..self.group_by.len() - usize::from(self.aggregate == Aggregate::Distinct)];
+        own.iter()
+            .copied()
+            .filter(|label| reads_previous && matches!(label, Label::OfSensor(_) | Label::OfDepot(_)))
+            .collect()
     }
 
     /// What is left to decide for a sensor with these labels.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::Fold;
 use crate::aggregate::Aggregate;
 use crate::condition::Condition;
 use crate::expression::Expression;
@@ -131,6 +132,7 @@ impl Query {
             }
             (Aggregate::Of(fold, old), Aggregate::Of(new_fold, new)) => fold == new_fold && alike(old, new),
             (Aggregate::Ageing(band, old), Aggregate::Ageing(new_band, new)) => band == new_band && alike(old, new),
+            (Aggregate::Plain(Fold::Count), Aggregate::Distinct) => true,
             (old, new) => old == new,
         };
         same_aggregate

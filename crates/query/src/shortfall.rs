@@ -101,7 +101,7 @@ impl Catalog {
 /// Whether it takes all of a sensor's readings or none, apart from its very first.
 fn takes_every_reading(aggregate: &Aggregate) -> bool {
     match aggregate {
-        Aggregate::Plain(_) | Aggregate::Elapsed | Aggregate::Percentile(_) => true,
+        Aggregate::Plain(_) | Aggregate::Elapsed | Aggregate::Percentile(_) | Aggregate::Distinct => true,
         Aggregate::Share { holds, fails } => leave_no_reading_out(&[holds, fails]),
         Aggregate::Of(_, of) | Aggregate::Ageing(_, of) => is_never_null(of),
     }

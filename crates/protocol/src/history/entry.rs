@@ -254,6 +254,7 @@ impl Act {
     pub fn edition(&self, catalog: &Catalog) -> Edition {
         match self {
             Act::Fleet(edit) if edit.adds_a_column() => Edition::Present,
+            Act::PutQuery { name, text, .. } if catalog.query_needs_present_edition(name, text) => Edition::Present,
             _ if self.rests_on_edition(catalog) => Edition::Release0_6,
             _ => Edition::Release0_4,
         }

@@ -161,6 +161,8 @@ proptest! {
             cells.retain(|(cell, _), _| {
                 let query = &catalog.queries[&cell.query];
                 let group = &query.groups[cell.group as usize / query.cells_per_group()];
+                // A text that is only counted is no row's.
+                let group = &group[..group.len() - usize::from(query.counts_distinct)];
                 query.text().held_for.is_none() && group.iter().any(|it| it == "elsewhere")
             });
             cells

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tiertrack_query::{
-    Catalog, Evaluator, Fleet, Floor, Layout, Log, MeasureNo, MemoryLog, Millis, Queries, QueryText, Reading, Spans,
-    Step, Time, Version,
+    Catalog, Edition, Evaluator, Fleet, Floor, Layout, Log, MeasureNo, MemoryLog, Millis, Queries, QueryText, Reading,
+    Spans, Step, Time, Version,
 };
 
 use crate::random::{self, Asked};
@@ -237,6 +237,44 @@ fn a_new_query_or_sensor_does_not_read_the_open_hour_again() {
     trimmed.trim(3_495_000).unwrap();
     assert!(tiertrack_query::is_gone(&Evaluator::at(&trimmed, layout.clone(), Floor::NONE, 3_500_000).unwrap_err()));
     assert_eq!(old.under(&trimmed, &layout).unwrap().open(layout.version), fresh(&log));
+}
+
+/// Whether an evaluator that is near the end of its hour can follow this change of sensors without that hour's log.
+fn needs_no_log_for(sql: &str, sensors: &[&str]) -> bool {
+    let mut log = MemoryLog::new();
+    warm(&mut log, &[0], 0..3_500);
+    let queries = [("q".into(), QueryText { every: Some("1h".into()), ..exact(sql) })];
+    let mut catalog = Catalog::found(&fleet(&DEPOTS, &SENSORS[..1]), &queries.into()).unwrap();
+    let old = Evaluator::at(&log, Arc::new(catalog.compiler().layout(0)), Floor::NONE, 3_500_000).unwrap();
+    catalog.apply(&fleet(&DEPOTS, sensors), 3_500_000).unwrap();
+    let layout = Arc::new(catalog.compiler().layout(0));
+    let fresh = Evaluator::at(&log, layout.clone(), Floor::NONE, 3_500_000).unwrap().open(layout.version);
+    log.trim(3_495_000).unwrap();
+    old.under(&log, &layout).is_ok_and(|new| new.open(layout.version) == fresh)
+}
+
+#[test]
+fn nor_does_a_relabel_to_another_group_or_a_depots_first_sensor_in_a_query() {
+    assert!(needs_no_log_for("SELECT line, sum(elapsed) FROM readings GROUP BY line", &["s1 d1 temperature meat"]));
+    assert!(needs_no_log_for("SELECT count(*) FROM readings WHERE kind = 'door'", &SENSORS));
+}
+
+#[test]
+fn a_distinct_count_keeps_previous_through_a_relabel_unless_an_earlier_release_made_it() {
+    let parts_with_a_rise = |edition: Edition| {
+        let mut catalog = Catalog::found(&fleet(&DEPOTS, &SENSORS[..1]), &Queries::new()).unwrap();
+        let usual = catalog.set_edition(edition);
+        let text = exact("SELECT count(DISTINCT line) FROM latest WHERE value > previous");
+        catalog.put_query("q", &text, 0).unwrap();
+        catalog.set_edition(usual);
+        catalog.apply(&fleet(&DEPOTS, &["s1 d1 temperature meat"]), 1500).unwrap();
+        let (layout, mut log) = (Arc::new(catalog.compiler().layout(0)), MemoryLog::new());
+        log.append(1000, 1, &[Reading { sensor: 0, time: 1000, value: 0 }]).unwrap();
+        log.append(2000, 1, &[Reading { sensor: 1, time: 2000, value: 1000 }]).unwrap();
+        let open = Evaluator::at(&log, layout.clone(), Floor::NONE, 2000).unwrap().open(layout.version);
+        open.values().filter(|span| span.low > 0).count()
+    };
+    assert!(parts_with_a_rise(Edition::Present) > parts_with_a_rise(Edition::Release0_6));
 }
 
 #[test]
