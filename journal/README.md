@@ -159,6 +159,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Late readings give the true runs](true-runs.md)
 - [A recheck that is owed is in the cursor](owed-rechecks.md)
 - [Missing data must not clear an alarm](alarms.md)
+- [When a depot is done with a window](done-with-a-window.md)
 - [Judging every window, however late](late-windows.md)
 - [Three ways in which an alarm was missed, or never ended](alarms-that-were-missed.md)
 - [A note is judged once, and a defrost on one clock](notes-judged-once.md)

@@ -286,10 +286,25 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 - [After a new query, a lost disk made a break](new-query-outdates-totals.md)
 - [Hubs dropped the only totals that a depot could be rebuilt from](totals-expire-at-hubs.md)
 
+## done-with-a-window
+
+[When a depot is done with a window](../done-with-a-window.md)
+
+- [Owed windows settled as empty while their depot's log was ahead](owed-windows-settled-empty-under-a-log-ahead.md)
+- [Owed windows settled without a sensor that had left during the outage](owed-windows-settled-without-a-sensor-that-had-left.md)
+- [A new query's past settled without a sensor that had left](past-settled-without-a-sensor-that-had-left.md)
+- [The stump of an owed window raised a false critical alarm](stump-of-an-owed-window-paged.md)
+- [A depot that came back into a row unsettled every window since it had left](returning-depot-unsettled-the-past.md)
+- [A debt unsettled windows from before its depot joined the row](debt-unsettled-windows-from-before-a-depot-joined.md)
+- [`count(DISTINCT label)` lost `previous` at a relabel](distinct-count-lost-previous-at-a-relabel.md)
+- [A relabel read the open month again, which stalled a depot or broke it](relabel-read-the-open-month-again.md)
+
 ## filling-in-the-past
 
 [A new query's past rides on ordinary reports, with a hub's depots in step](../filling-in-the-past.md)
 
+- [A new query's past had only part of a retired depot's readings, for good](past-had-half-of-a-retired-depot.md)
+- [One short outage of the archive spoiled the past of every later query](one-archive-outage-spoiled-every-later-past.md)
 - [A new query's past counted twice, or not at all](past-twice-or-not-at-all.md)
 - [A new query's oldest windows had no rows until they were filled in](a-new-querys-oldest-windows-had-no-rows.md)
 - [A new query's past was paid for as if every window had an entry](past-paid-for-empty-windows.md)

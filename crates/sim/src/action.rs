@@ -204,6 +204,10 @@ pub enum Action {
         number: usize,
         seed: u64,
     },
+    /// Puts a query that counts by kind, from some minutes ago.
+    CountThePast {
+        number: usize,
+    },
     DeleteQuery {
         number: usize,
     },
@@ -460,10 +464,15 @@ impl World {
             return;
         }
         let (change, edit) = match action {
-            Action::PutQuery { number, seed } | Action::PutRicherQuery { number, seed } => {
-                let is_plain = matches!(action, Action::PutQuery { .. });
-                let draw = |rng| if is_plain { Question::random(rng) } else { self.plan.richer_question(rng) };
-                let (name, mut question) = (format!("q{number}"), draw(&mut Rng::with_seed(seed)));
+            Action::PutQuery { number, .. }
+            | Action::PutRicherQuery { number, .. }
+            | Action::CountThePast { number } => {
+                let mut question = match action {
+                    Action::PutQuery { seed, .. } => Question::random(&mut Rng::with_seed(seed)),
+                    Action::PutRicherQuery { seed, .. } => self.plan.richer_question(&mut Rng::with_seed(seed)),
+                    _ => Question::count_of_the_past(),
+                };
+                let name = format!("q{number}");
                 question.forms.from = question.forms.from.map(|ago| (self.control.time(self.now) - ago).max(0));
                 // The root refuses windows if its clock is behind by half of what every depot keeps. That is a day in the
                 // product, but seconds here, so the same limit is applied in proportion.

@@ -72,7 +72,13 @@ impl Family {
                 matches!(action, Action::SetClock { .. } | Action::Reboot { .. } | Action::BootYearsOut { .. })
             }
             Family::QueryEdits => {
-                matches!(action, Action::PutQuery { .. } | Action::PutRicherQuery { .. } | Action::DeleteQuery { .. })
+                matches!(
+                    action,
+                    Action::PutQuery { .. }
+                        | Action::PutRicherQuery { .. }
+                        | Action::CountThePast { .. }
+                        | Action::DeleteQuery { .. }
+                )
             }
             Family::RuleEdits => matches!(action, Action::PutRule { .. } | Action::DeleteRule { .. }),
             Family::Retirements => matches!(

@@ -5,6 +5,7 @@
 //! (`oracle`, `rows`) against what the depots acknowledged (`truth`), by an evaluator of the checker's own (`question`).
 //! Nothing reads a real clock or depends on threads, so a seed always replays exactly.
 
+mod absences;
 mod action;
 mod alarms;
 mod archive;
@@ -144,6 +145,9 @@ pub struct Args {
     /// Run only a world in which a depot's disks and its hubs' copies are lost together, for each seed.
     #[arg(long)]
     pub only_holes: bool,
+    /// Run only a world in which a depot's sensors change while it is cut off, for each seed.
+    #[arg(long)]
+    pub only_absences: bool,
     /// Have every seed owe what it misses in two beats, as one in four does.
     #[arg(long)]
     pub owe: bool,
@@ -157,7 +161,8 @@ pub struct Args {
 
 impl Args {
     fn has_every_world(&self) -> bool {
-        self.without.is_empty() && !self.only_quiet && !self.only_pages && !self.only_alarms && !self.only_holes
+        let only = [self.only_quiet, self.only_pages, self.only_alarms, self.only_holes, self.only_absences];
+        self.without.is_empty() && !only.contains(&true)
     }
 }
 
@@ -258,7 +263,8 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     };
     plan.owes_readily |= args.owe;
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
-    let with_holes = args.only_holes.then(|| plan.with_holes());
+    let only = args.only_holes.then(|| plan.with_holes()).or(args.only_absences.then(|| plan.with_absences()));
+    let with_absences = (seed % 8 == 3).then(|| plan.with_absences());
     let others =
         plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());
     let others = others.chain(plan.with_corrections()).chain(plan.with_history()).chain(plan.with_resets());
@@ -269,12 +275,12 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     plans.extend(Plan::with_quiet_depots(&plans));
     let with_alarms = Plan::with_alarms(&plans).filter(|_| args.only_alarms || seed % 8 == 1);
     plans.extend(Plan::with_pagers(&plans).filter(|_| args.only_pages || seed % 8 == 5));
-    plans.extend(with_alarms);
+    plans.extend(with_alarms.into_iter().chain(with_absences));
     plans.retain(|plan| !args.only_alarms || !plan.limits.is_empty());
     plans.retain(|plan| !args.only_pages || plan.has_pagers);
     plans.retain(|plan| !args.only_quiet || plan.roster.most_leeway() > 0);
     let mut outcome = Outcome::default();
-    for plan in with_holes.map_or(plans, |it| vec![it]) {
+    for plan in only.map_or(plans, |it| vec![it]) {
         let next = run_plan(args, plan.with_vault().with_imports().without(&args.without), &outcome.violations);
         outcome = outcome.and(next);
     }

@@ -17,7 +17,7 @@ use super::gap::{Gap, Gaps};
 use super::ledger::Ledger;
 use super::question::{Bound, Question};
 use super::roster::Roster;
-use super::rows::{Scene, Watch};
+use super::rows::{Addition, Scene, Watch};
 use super::truth::{DepotTruth, Logged};
 
 const BEHIND_AFTER: Time = 300_000;
@@ -59,7 +59,7 @@ pub struct Oracle {
     watches: BTreeMap<String, Watch>,
     pub excursions: Excursions,
     retirements: BTreeMap<(usize, usize), (Version, Time)>,
-    additions: BTreeMap<(usize, usize), (Version, Time)>,
+    additions: BTreeMap<(usize, usize), Addition>,
     heard: Heard,
     version: u64,
     /// The furthest that the network's time has been ahead of the truth.
@@ -188,6 +188,7 @@ impl Oracle {
             retirements: &self.retirements,
             additions: &self.additions,
             must_be_current: demands.current_rows,
+            has_kept_time: self.greatest_lead < 1000,
             held_up: demands.held_up,
             slow_to_look_back: demands.slow_to_look_back,
         };
@@ -216,6 +217,11 @@ impl Oracle {
 
     pub fn roster_at_roots(&self) -> &Roster {
         &self.at_roots
+    }
+
+    /// When a sensor was added, if that was after the founding.
+    pub fn added_at(&self, sensor: (usize, usize)) -> Option<Time> {
+        self.additions.get(&sensor).map(|it| it.asked_at)
     }
 
     pub fn question(&self, name: &str) -> &Question {

@@ -1,7 +1,9 @@
 //! Checks one query's rows against the truth, over exactly the coverage that each row claims.
 
 mod coverage;
+mod members;
 mod ranking;
+mod settled;
 mod totals;
 
 use std::borrow::Cow;
@@ -10,9 +12,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashMap;
 use tiertrack_protocol::answers::{Answer, Numbers, Row, Source};
+use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_query::{Reading, Time, Version};
 
+pub use self::members::Addition;
 use self::totals::Total;
+use super::clock::EPOCH;
 use super::forms::{DAY, Forms};
 use super::gap::Gaps;
 use super::question::{Aggregate, Bound, Question, Ranking, Tally};
@@ -32,10 +37,12 @@ pub struct Scene<'a> {
     pub released: u64,
     /// The catalog version that retired each depot's sensor, and when.
     pub retirements: &'a BTreeMap<(usize, usize), (Version, Time)>,
-    /// The same for those that were added after the first fleet.
-    pub additions: &'a BTreeMap<(usize, usize), (Version, Time)>,
+    /// Those that were added after the first fleet.
+    pub additions: &'a BTreeMap<(usize, usize), Addition>,
     /// Every depot has had a path for long enough that promise 6 applies to rows.
     pub must_be_current: bool,
+    /// The network's time has never been far ahead of the truth.
+    pub has_kept_time: bool,
     pub held_up: u64,
     pub slow_to_look_back: u64,
 }
@@ -77,6 +84,8 @@ struct Seen {
     /// In the order of its group's members.
     coverage: Vec<(usize, Time)>,
     settled: bool,
+    /// Likewise, how far it covered each when it was first settled, and did not say that it lacked that one.
+    whole_at: Vec<Option<Time>>,
     released: Released,
 }
 
@@ -94,6 +103,9 @@ pub struct Watch {
     beside: Vec<Watch>,
     /// The times between which `since` must lie. `None` if it must be null.
     since: Option<(Time, Time)>,
+    /// The version that added it, and bits by depot: those that had reported by then.
+    pub born: Version,
+    pub had_reported: u64,
     groups: Vec<Group>,
     /// By its labels, each group's place in those.
     numbers: HashMap<BTreeMap<String, String>, usize>,
@@ -111,6 +123,8 @@ pub struct Watch {
     running: BTreeMap<(usize, usize, Time), Total>,
     /// Likewise, when a reading was first logged, whether or not it passed.
     heard_at: HashMap<(usize, usize, Time), Time>,
+    /// Likewise, when the last was logged of those that came by their window's end, by a true clock, and by the log unless that was far ahead.
+    last_prompt_reading: HashMap<(usize, usize, Time), Time>,
     /// By group, or `None` for the whole, and window.
     seen: HashMap<(Option<usize>, Option<Time>), Seen>,
     /// How many breaks there have been, and the newest covered reading anywhere when the last was first seen.
@@ -133,6 +147,8 @@ impl Watch {
             question,
             beside,
             since,
+            born: 0,
+            had_reported: 0,
             groups,
             numbers: HashMap::default(),
             forgotten,
@@ -142,6 +158,7 @@ impl Watch {
             folded,
             running,
             heard_at,
+            last_prompt_reading: HashMap::default(),
             seen,
             newest_at_break,
             gaps: Gaps::new(),
@@ -285,6 +302,13 @@ impl Watch {
                 };
                 if let Some(cell) = cell(reading) {
                     self.heard_at.entry(cell).or_insert(logged.logged_at);
+                    let (end, true_time) = (self.question.window(reading.time).end, EPOCH + logged.at);
+                    // One that another disk had may have been logged again, and is then late.
+                    let is_surely_prompt =
+                        scene.has_kept_time && !truth.may_have_rebased() && true_time + CLOCK_TOLERANCE <= end;
+                    if logged.logged_at.max(true_time) <= end || is_surely_prompt {
+                        self.last_prompt_reading.insert(cell, logged.logged_at);
+                    }
                 }
                 let of_next = next.map(|next| (cell(next), term(next, previous), term(next, Some(reading))));
                 for (cell, old, new) in [(cell(reading), None, term(reading, previous))].into_iter().chain(of_next) {
@@ -298,7 +322,9 @@ impl Watch {
     }
 
     fn check_row(&mut self, group: usize, row: &Row, scene: &Scene) -> Result<()> {
-        let seen = self.check_coverage(Some(group), row, scene)?;
+        let mut seen = self.check_coverage(Some(group), row, scene)?;
+        self.check_settled(group, row, &mut seen, scene)?;
+        self.seen.insert((Some(group), row.window), seen.clone());
         let mut has_unproved_end = false;
         for (watch, row) in self.by_aggregate(row)? {
             let truth = watch.truth(group, row.window, &seen.coverage, seen.released, scene);
@@ -307,7 +333,7 @@ impl Watch {
                 has_unproved_end = true;
             } else {
                 let is_percentile = matches!(watch.question.aggregate, Aggregate::Percentile(_));
-                watch.check_value(&row, truth, (seen.settled || row.settled) && !is_percentile)?;
+                watch.check_value(&row, truth, seen.settled && !is_percentile)?;
             }
         }
         ensure!(row.superseded == has_unproved_end, "a superseded row claims too much");
@@ -379,7 +405,8 @@ impl Watch {
             |&(depot, time): &(usize, Time)| self.heard_at.get(&(group, depot, start)).is_some_and(|&at| at <= time);
         let is_heard = seen.coverage.iter().any(has_read);
         // A row whose sensors are all retired settles before its depots can say.
-        let is_known = seen.coverage.iter().all(|&(_, time)| time > self.question.window(start).end);
+        let is_known =
+            row.lacks.is_empty() && seen.coverage.iter().all(|&(_, time)| time > self.question.window(start).end);
         let is_right = if row.no_readings == Some(true) { !is_heard } else { is_heard || !is_known };
         ensure!(is_right, "a window with no readings is not told from one of zero");
         Ok(())

@@ -65,6 +65,8 @@ pub struct Events {
     /// Where each copy ended that was put back on a machine which had acknowledged more.
     pub put_back_to: Vec<Time>,
     pub was_retired: bool,
+    /// A time by which it had last been brought back.
+    pub brought_back_by: Option<Time>,
     /// It has turned up since, and later rules have taken in the sensors that went with it.
     pub was_revived: bool,
     pub damage: Vec<Gap>,
@@ -109,8 +111,8 @@ pub struct DepotTruth {
     /// The last covered time before each hole that ended its stays, with the newest reading time covered by then.
     pub breaks: Vec<(Time, Time)>,
     pub lost: Vec<(Time, Time)>,
-    /// The covered times at which the depot was first heard under each version of the fleet.
-    versions: Vec<(Time, Version)>,
+    /// The cursors at which the depot was first heard under each version of the fleet.
+    versions: Vec<Cursor>,
     /// The disk that was last counted from, and how often that has changed.
     pub speaker: usize,
     pub takeovers: usize,
@@ -213,7 +215,12 @@ impl DepotTruth {
 
     /// The version of the fleet under which it was covered to `time`.
     pub fn version_at(&self, time: Time) -> Version {
-        self.versions.iter().rfind(|version| version.0 <= time).map_or(0, |version| version.1)
+        self.versions.iter().rfind(|first| first.time <= time).map_or(0, |first| first.fleet)
+    }
+
+    /// Its first covered cursor under this version of the fleet, or a later one.
+    pub fn first_under(&self, fleet: Version) -> Option<Cursor> {
+        self.versions.iter().find(|first| first.fleet >= fleet).copied()
     }
 
     pub fn is_listed_as_lost(&self, logged_at: Time) -> bool {
@@ -231,7 +238,7 @@ impl DepotTruth {
         let covered_to = source.covered_to.unwrap_or(-1);
         ensure!(covered_to >= self.covered_to, "coverage moved backward: from {}", self.covered_to);
         // A restore may lose a change, and its sensors' numbers then go to others.
-        if self.versions.last().is_some_and(|last| last.1 != source.fleet) {
+        if self.versions.last().is_some_and(|last| last.fleet != source.fleet) {
             self.first_numbers.clear();
         }
         let known = self.first_numbers.len();
@@ -261,8 +268,8 @@ impl DepotTruth {
             self.reached_at = self.reached_at.max(Some(report.at));
             self.confirmed_at = self.confirmed_at.max(report.vouches.then_some(report.at));
         }
-        if self.versions.last().is_none_or(|last| last.1 != source.fleet) {
-            self.versions.push((covered_to, source.fleet));
+        if self.versions.last().is_none_or(|last| last.fleet != source.fleet) {
+            self.versions.push(Cursor { time: covered_to, fleet: source.fleet, ..cursor });
         }
         self.covered_to = covered_to;
         ensure!(

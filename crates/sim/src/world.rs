@@ -7,10 +7,12 @@ use anyhow::{Result, anyhow, bail, ensure};
 use fastrand::Rng;
 use tiertrack_hub::{self as hub, ArchiveReply, Hub};
 use tiertrack_protocol::answers::Answers;
+use tiertrack_protocol::debt::Debt;
 use tiertrack_protocol::message::{DepotReport, DepotToHub, HubToRoot};
 use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::{Effect, Effects};
+use tiertrack_query::Filled;
 use tiertrack_query::{Catalog, Log, Millis};
 use tiertrack_root::{Command, Outcome};
 use tiertrack_store::{Health, Reply, RequestId};
@@ -587,7 +589,7 @@ impl World {
         self.note_for_pagers(&proposal.command);
         self.movements.note(&proposal.command);
         let occasion = Occasion::of(&proposal.command);
-        let applied = self.control.apply(proposal.command);
+        let (histories, applied) = (self.histories_due(), self.control.apply(proposal.command));
         ensure!(!matches!(applied.outcome, Outcome::Refused(_)), "a good change was refused: {:?}", applied.outcome);
         if let Some(edit) = proposal.edit {
             let is_fleet = matches!(edit, Edit::Fleet(_));
@@ -621,8 +623,15 @@ impl World {
         if all_windows {
             self.audit_at = self.now + 8000 + self.now / 50;
         }
-        self.look(all_windows)?;
+        self.look(all_windows || histories != self.histories_due())?;
         if all_windows { self.check_explanations() } else { Ok(()) }
+    }
+
+    /// What depots owe of older windows, and how far they have filled those in. Only a reading of all windows shows what that changes.
+    fn histories_due(&self) -> Vec<(Debt, Filled)> {
+        let cursors = self.control.state.catalog().depot_ids().into_iter().map(|id| self.control.state.cursor(id));
+        let due = cursors.filter(|it| it.debt != Debt::NONE || it.filling.is_owed);
+        due.map(|it| (it.debt, it.filling.filled)).collect()
     }
 
     /// Elects any root that is running, if most are.

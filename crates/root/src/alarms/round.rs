@@ -205,7 +205,9 @@ fn read_overdue(
         });
         let Some(page) = page.transpose()? else { continue };
         rows += page.snapshot.rows() + page.snapshot.catalog().depots.len();
-        page.for_each(|table| breaches.extend(table.read_overdue(record)));
+        page.for_each(|table| {
+            breaches.extend(table.read_overdue(record, page.snapshot.is_finished_somewhere(table.answer.id)));
+        });
         if breaches.len() > MOST_VERDICTS {
             breaches.truncate(MOST_VERDICTS);
             break;

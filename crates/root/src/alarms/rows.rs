@@ -129,12 +129,17 @@ impl Table<'_> {
         }
     }
 
-    /// The breaches, in windows that are past their grace, for which no alarm has stood.
-    pub fn read_overdue(&self, record: &AlarmRecord) -> Vec<Breach> {
+    /// The breaches, in windows that are past their grace, for which no alarm has stood. See [`crate::ReadSnapshot::is_finished_somewhere`].
+    pub fn read_overdue(
+        &self,
+        record: &AlarmRecord,
+        is_finished_somewhere: impl Fn(usize, Time) -> bool,
+    ) -> Vec<Breach> {
         let mut breaches = Vec::new();
-        for (life, rows) in self.groups() {
+        for (group, (life, rows)) in self.groups().enumerate() {
+            let is_finished = |row: &Row| row.window.is_some_and(|start| is_finished_somewhere(group, start));
             for test in self.tests(life) {
-                breaches.extend(self.unreported(&test, &rows, record, |row| test.overdue_breach(row)));
+                breaches.extend(self.unreported(&test, &rows, record, |row| test.overdue_breach(row, is_finished)));
             }
         }
         breaches
@@ -289,14 +294,14 @@ impl Test<'_> {
     }
 
     /// An overdue window waits no longer for absent depots, provided that some depot has finished it. It does wait for quiet ones.
-    fn overdue_breach(&self, row: &Row) -> Option<String> {
+    fn overdue_breach(&self, row: &Row, is_finished_somewhere: impl Fn(&Row) -> bool) -> Option<String> {
         self.crossings(row).find_map(|Crossing { reason, is_final, is_shortfall }| {
             if is_final || self.is_complete(row) {
                 return Some(reason);
             }
-            let is_finished_somewhere = !row.held && Some(self.life.furthest) >= self.end(row);
             let is_awaited = Some(self.life.trails_to) < self.end(row);
-            (is_finished_somewhere && !is_awaited && !(self.certainly && is_shortfall))
+            let must_wait = row.held || is_awaited || self.certainly && is_shortfall;
+            (!must_wait && is_finished_somewhere(row))
                 .then(|| format!("{reason}, while some of its depots were missing"))
         })
     }

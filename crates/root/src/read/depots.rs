@@ -3,7 +3,7 @@
 //! Reports wait while the state is read, so a read copies only the depots that have changed since the last. Snapshots share the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Index;
+use std::ops::{Index, Range};
 use std::sync::{Arc, OnceLock};
 
 use foldhash::{HashMap, HashSet};
@@ -12,6 +12,7 @@ use tiertrack_protocol::timing::COVERAGE_SKEW;
 use tiertrack_protocol::{Cursor, LostRange, Shared, Silence, Silent};
 use tiertrack_query::{Catalog, Cell, DepotId, HubId, Outline, SensorNo, Time, Version};
 
+use crate::state::hearings::Hearings;
 use crate::state::liveness::Liveness;
 use crate::{LeaderClock, State};
 
@@ -22,6 +23,7 @@ pub(super) struct DepotView {
     pub cursor: Cursor,
     /// If its log is ahead, it has reported nothing of what happened after this. Otherwise `Time::MAX`.
     pub lived_to: Time,
+    owed_lived_to: Vec<(Time, Time)>,
     pub silent: Arc<SilentSensors>,
     /// Every frame asks this of every depot, and so need not follow pointers to the silent sensors or the catalog.
     pub may_have_silent: bool,
@@ -38,6 +40,9 @@ pub(super) struct DepotView {
     pub lost: Vec<LostRange>,
     /// It is listed as retired, and no row waits for it.
     pub released: bool,
+    /// The version that last brought it back after it had been released, or 0.
+    pub back_in: Version,
+    pub hearings: Hearings,
 }
 
 /// A depot's silent sensors. What follows from them is worked out once, when it is first needed.
@@ -177,6 +182,7 @@ impl DepotView {
         DepotView {
             cursor,
             lived_to: depot.dating.lived_to.unwrap_or(Time::MAX),
+            owed_lived_to: depot.dating.owed_lived_to.clone(),
             may_have_silent: !silent.reported.0.is_empty() || cursor.fleet < state.catalog.fleet_version,
             silent,
             home: state.catalog.depots[id as usize].home,
@@ -190,7 +196,24 @@ impl DepotView {
             last_words: depot.losses.last_words().to_vec(),
             lost: depot.losses.ranges().to_vec(),
             released: !depot.retirement.is_listed(),
+            back_in: depot.retirement.back_in(),
+            hearings: depot.hearings.clone(),
         }
+    }
+
+    /// [`DepotView::lived_to`] for a row that covers it only so far.
+    pub fn lived_by(&self, covered: Time) -> Time {
+        self.owed_lived_to.iter().find(|it| covered <= it.0).map_or(self.lived_to, |it| it.1)
+    }
+
+    /// No window that ends after this is whole in such a row.
+    pub fn reached(&self, covered: Time) -> Time {
+        covered.min(self.lived_by(covered))
+    }
+
+    /// Whether it has had a break while it may have had readings in this window, and had yet to end that.
+    pub fn broke_in(&self, window: Range<Time>) -> bool {
+        self.last_words.iter().any(|&(at, newest)| at < window.end && window.start <= newest)
     }
 
     fn leader(&self) -> Option<u64> {

@@ -61,6 +61,8 @@ pub enum SelectionError {
 pub struct ReadSnapshot {
     pub(super) sources: Sources,
     pub(super) time: Time,
+    /// See [`State::committed_time`].
+    pub(super) committed_time: Time,
     /// A window that ends after this is still open, even if logs that are ahead are covered past it. It never moves back.
     pub(super) latest_end: Time,
     pub(super) first_release_to: Option<Time>,
@@ -181,6 +183,7 @@ impl Reader {
         sources.throttled = state.throttled_hubs(&sources);
         Ok(ReadSnapshot {
             time,
+            committed_time: state.committed_time(),
             first_release_to: state.first_release_to(),
             latest_end: state.ended_to.max(time) + tiertrack_protocol::timing::CLOCKS_AGREE,
             catalog: state.catalog.clone(),

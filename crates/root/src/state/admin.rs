@@ -310,7 +310,7 @@ impl State {
             self.forget_reports_of_edited(before, time);
         }
         if is_new_fleet {
-            self.timeline.fleet_changed(self.catalog.version, time);
+            self.date_fleet(time);
             self.timeline.columns_changed(&before.columns(), &self.catalog.columns(), time);
             self.follow_retirements(before);
             for hub in (0..before.hubs.len() as HubId).filter(|&hub| !before.hubs[hub as usize].retired) {

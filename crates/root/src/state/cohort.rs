@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, HubId, Time};
 
 use super::grants::Grants;
+use super::hearings::Hearings;
 use super::liveness::Liveness;
 use super::loss_history::LossHistory;
 use super::ownership::Ownership;
@@ -34,6 +35,8 @@ pub(crate) struct Depot {
     /// Its hub has been told to park it.
     pub evicted: bool,
     pub retirement: Retirement,
+    #[serde(default)]
+    pub hearings: Hearings,
     /// See [`super::held`].
     #[serde(default)]
     pub is_held: bool,
@@ -83,6 +86,7 @@ impl Default for Depot {
             dating: Default::default(),
             evicted: false,
             retirement: Retirement::default(),
+            hearings: Hearings::default(),
             is_held: false,
             arrears: None,
             wanted_at: None,

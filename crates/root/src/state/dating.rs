@@ -19,6 +19,9 @@ pub(crate) struct Dating {
     by: Millis,
     /// No window that ends after this had ended when the cursor was made. `None` if its own time says as much.
     pub lived_to: Option<Time>,
+    /// The same for where each outage that it owes began, by that log time, if its log was ahead.
+    #[serde(default)]
+    pub owed_lived_to: Vec<(Time, Time)>,
     /// By log time, the dates of the cursors that were ahead and showed a new fleet.
     fleets: BTreeMap<Time, Time>,
 }
@@ -37,7 +40,9 @@ impl State {
         };
         let (ticked, ended_to) = (self.leader.clock, self.ended_to);
         let had_lived_to = before.time.min(ended_to + CLOCKS_AGREE);
+        let keeps_outages = !self.is_as_release_0_6();
         let dating = &mut self.depots[depot as usize].dating;
+        let was_ahead = dating.lived_to;
         if clock.epoch == ticked.epoch && !self.leader.lacks_time {
             let elapsed = clock.mono.saturating_since(ticked.mono).max(Duration::ZERO);
             let date = present(cursor, ticked_at + elapsed);
@@ -50,6 +55,13 @@ impl State {
         } else if cursor.log != before.log && cursor.time > ended_to + CLOCKS_AGREE {
             // This leader has yet to say what time it is, so the next report must tell.
             dating.lived_to.get_or_insert(had_lived_to);
+        }
+        dating.owed_lived_to.retain(|it| cursor.debt.outages().any(|outage| outage.after == it.0));
+        if keeps_outages && was_ahead.or(dating.lived_to).is_some() {
+            let lived_to = before.time.min(was_ahead.unwrap_or(Time::MAX));
+            dating
+                .owed_lived_to
+                .extend(cursor.debt.outages().filter(|it| it.after >= before.time).map(|it| (it.after, lived_to)));
         }
         if cursor.fleet > before.fleet {
             self.note_date(depot, cursor.time, self.date_of(depot, cursor.time));

@@ -227,7 +227,8 @@ impl State {
             match (before.depots[id as usize].retired_at, self.catalog.depots[id as usize].retired_at) {
                 (Some(_), None) => {
                     self.readmit(id);
-                    self.depots[id as usize].retirement.bring_back();
+                    let version = if self.is_as_release_0_6() { 0 } else { self.catalog.version };
+                    self.depots[id as usize].retirement.bring_back(version);
                 }
                 (None, Some(_)) => self.begin_arrears(id),
                 _ => {}

@@ -52,6 +52,7 @@ mod foresight;
 mod founding;
 mod grants;
 mod handover;
+pub(super) mod hearings;
 mod held;
 mod held_back;
 mod history;

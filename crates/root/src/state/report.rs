@@ -134,6 +134,7 @@ impl State {
     /// Moves a depot's cursor, together with the values that the root keeps for it alone.
     pub(super) fn move_depot(&mut self, depot: DepotId, cursor: Cursor, per_depot: &Changes<MeasureNo>) {
         self.touch_cursor(depot);
+        self.note_hearing(depot);
         let old = self.cursor(depot);
         assert!(cursor.time >= old.time, "coverage is never taken back");
         self.depots[depot as usize].lead = Some(self.lead(depot)).filter(|_| !self.is_as_release_0_4);

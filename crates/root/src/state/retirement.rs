@@ -21,6 +21,9 @@ pub(crate) struct Retirement {
     latest_from: Version,
     /// It was let go together with others, so its part of their open windows is in the ledger. Only it can say how large that is.
     is_in_ledger: bool,
+    /// The version that last brought it back after rows had stopped waiting for it, or 0.
+    #[serde(default)]
+    back_in: Version,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -94,8 +97,13 @@ impl Retirement {
         values
     }
 
-    pub(super) fn bring_back(&mut self) {
+    pub fn back_in(&self) -> Version {
+        self.back_in
+    }
+
+    pub(super) fn bring_back(&mut self, version: Version) {
         assert!(!self.is_let_go(), "it is taken back first");
+        self.back_in = if self.is_listed() { self.back_in } else { version };
         self.stage = Stage::Listed;
     }
 }

@@ -22,7 +22,10 @@ impl State {
                 && entry.revived.get(&no) < Some(&newest)
         };
         let reach = |newest| if newest <= now + AHEAD / 2 { now + AHEAD } else { Time::MAX };
-        let sensors = BTreeMap::from_iter(wanted.iter().filter(is_news).map(|&(no, newest)| (no, reach(newest))));
+        let mut sensors = BTreeMap::from_iter(wanted.iter().filter(is_news).map(|&(no, newest)| (no, reach(newest))));
+        if !sensors.is_empty() || !entry.revived.is_empty() || self.depots[depot as usize].retirement.is_listed() {
+            self.rest_of_retired(depot).for_each(|(no, newest)| _ = sensors.entry(no).or_insert(newest));
+        }
         let sensors = Vec::from_iter(sensors);
         let was_refused = || self.is_as_release_0_5() && Catalog::clone(&self.catalog).revive(depot, &sensors);
         if !sensors.is_empty() && self.restore.wait == Wait::None && !was_refused() {
@@ -30,12 +33,26 @@ impl State {
         }
     }
 
+    /// The sensors of a retired depot that have never been revived, each for the readings that it has had. A query must have all of these
+    /// or none, since a depot fills in its past only once.
+    fn rest_of_retired(&self, depot: DepotId) -> impl Iterator<Item = (SensorNo, Time)> {
+        let (entry, cursor) = (&self.catalog.depots[depot as usize], self.cursor(depot));
+        let is_due = entry.retired_at.is_some() && !self.is_as_release_0_6();
+        let rest =
+            (0..=SensorNo::MAX).zip(&entry.sensors).filter(move |it| is_due && !entry.revived.contains_key(&it.0));
+        rest.map(move |(no, sensor)| {
+            let heard = sensor.retired.and_then(|retired| self.depots[depot as usize].hearings.of(retired, cursor));
+            (no, heard.map_or(self.ticked_at.unwrap_or(0) + AHEAD, |it| it.newest.max(it.time)))
+        })
+    }
+
     pub(super) fn gone_with(&self, depot: DepotId) -> Vec<(SensorNo, Time)> {
         let now = self.ticked_at.unwrap_or(0);
         self.catalog.gone_with(depot, self.cursor(depot).fleet, now).into_iter().map(|no| (no, now)).collect()
     }
 
-    /// Call before a query or a rule is put. It would leave out retired depots, but one that has yet to hear of that logs on.
+    /// Call before a query or a rule is put. It would leave out retired depots, but one that has yet to hear of that logs on, and rows
+    /// wait for one that is still a source.
     pub(super) fn revive_unheard(&mut self) {
         let now = self.ticked_at.unwrap_or(0);
         self.file_depots();
@@ -105,6 +122,7 @@ mod tests {
     fn row(state: &mut State, query: &str, kind: &str, time: Time) -> Row {
         let (version, fleet) = (state.catalog.version, state.catalog.fleet_version);
         state.depots[0].reported.cursor = Cursor { time, version, fleet, ..Cursor::START };
+        state.ticked_at = Some(time);
         let answers = state.read_snapshot(&Selection::default(), time, &[]).unwrap().answers().answers;
         let rows = answers.into_iter().find(|it| it.query == query).unwrap().rows;
         rows.into_iter().find(|row| row.group["kind"] == kind).unwrap()

@@ -4,14 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use tiertrack_protocol::timing::CLOCKS_AGREE;
 use tiertrack_query::{DepotId, Query, Time, Version};
 
+use super::State;
 use super::derived::index::Group;
+use super::restore::Wait;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Timeline {
     /// The catalog versions that founded or changed the fleet.
     pub(crate) fleets: BTreeMap<Version, Time>,
+    /// For those that were applied some time after they were dated, the latest end of a window that could have settled by then.
+    #[serde(default)]
+    ended: BTreeMap<Version, Time>,
     /// How far each depot's first report covered it.
     first_covered: BTreeMap<DepotId, Time>,
     /// For each column of labels that has been added or dropped, the times at which the fleet lacked it.
@@ -69,8 +75,33 @@ impl Timeline {
         if version == 0 { Some(0) } else { self.fleets.get(&version).copied() }
     }
 
+    /// Only a window that ends by this can have settled before the fleet of this catalog version came into force.
+    pub fn ended_before(&self, version: Version) -> Time {
+        let fleet = self.fleets.range(..=version).next_back();
+        fleet.map_or(0, |(version, time)| *self.ended.get(version).unwrap_or(time))
+    }
+
     /// When the fleet of this catalog version came into force.
     pub fn time_of(&self, version: Version) -> Time {
         self.fleets.range(..=version).next_back().map_or(0, |(_, &time)| time)
+    }
+}
+
+impl State {
+    /// The time by which windows that no depot counts in have ended. It is the last tick's, but does not follow a clock's small steps back.
+    pub(crate) fn committed_time(&self) -> Time {
+        self.recorded_time().map_or(0, |time| self.ended_to.clamp(time, time + CLOCKS_AGREE))
+    }
+
+    /// Call when a fleet that was asked for at this `time` has just been applied. Nothing settles while a restore makes changes again.
+    pub(super) fn date_fleet(&mut self, time: Time) {
+        let version = self.catalog.version;
+        self.timeline.fleet_changed(version, time);
+        if self.restore.wait == Wait::None && !self.is_as_release_0_6() {
+            let covered =
+                self.depots.iter().map(|it| it.reported.cursor.time.min(it.dating.lived_to.unwrap_or(Time::MAX)));
+            let ended = covered.chain([self.committed_time()]).max().filter(|&ended| ended > time);
+            self.timeline.ended.extend(ended.map(|ended| (version, ended)));
+        }
     }
 }

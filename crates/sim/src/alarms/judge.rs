@@ -64,6 +64,21 @@ impl<'a> Scene<'a> {
         self.answers.answers.iter().filter_map(watch).collect()
     }
 
+    /// Whether a row has the whole window of a depot that had a sensor in it by its end.
+    fn is_finished_somewhere(&self, query: &Watched, row: &Row, end: Time) -> bool {
+        let texts = Vec::from_iter(query.question.group_by.iter().map(|column| row.group[column.name()].clone()));
+        let mut listed = self.answers.sources.iter().chain(&self.answers.retired);
+        listed.any(|source| {
+            let depot: usize = source.depot[1..].parse().expect("it is named by its number");
+            let mut sensors = self.oracle.roster_at_roots().depots[depot].sensors.iter().enumerate();
+            row.coverage.get(source.depot.as_str()).copied().unwrap_or(source.covered_to) >= Some(end)
+                && sensors.any(|(number, sensor)| {
+                    query.question.group_of(&sensor.labels).as_ref() == Some(&texts)
+                        && self.oracle.added_at((depot, number)) < Some(end)
+                })
+        })
+    }
+
     fn source(&self, depot: &str) -> Option<&Source> {
         self.answers.sources.iter().find(|it| it.depot == depot)
     }
@@ -86,6 +101,16 @@ impl Watched<'_> {
         let above = self.limits.above.filter(|_| limit != Some(Side::Below));
         let below = self.limits.below.filter(|_| limit != Some(Side::Above));
         row.value.is_some() && (above.is_some_and(|it| least > it) || below.is_some_and(|it| most < it))
+    }
+
+    /// Whether more readings could bring it back inside its limits. It says so only of the plainer aggregates.
+    fn may_be_undone(&self, row: &Row) -> bool {
+        match self.question.aggregate {
+            Aggregate::Avg | Aggregate::Share(_) | Aggregate::Percentile(_) | Aggregate::Kinetic => true,
+            Aggregate::Count | Aggregate::Max => !self.is_past(row, false, Some(Side::Above)),
+            Aggregate::Min => !self.is_past(row, false, Some(Side::Below)),
+            _ => false,
+        }
     }
 
     /// The alarms that a row which does not tumble calls for. With two limits there is one for either, which the alarm of each will do for.
@@ -165,7 +190,7 @@ impl Judge {
         watched.values().for_each(|query| self.follow_groups(query, time, follows_on));
         self.follow_rows(&watched, scene.at, follows_on);
         self.check_raised(verdicts, &watched, scene)?;
-        self.check_windows(verdicts, &watched)?;
+        self.check_windows(verdicts, &watched, scene)?;
         self.check_cleared(verdicts, &watched, scene)?;
         self.check_none_is_missed(&watched, scene, follows_on)
     }
@@ -239,7 +264,7 @@ impl Judge {
         Ok(())
     }
 
-    fn check_windows(&mut self, verdicts: &Verdicts, watched: &BTreeMap<&str, Watched>) -> Result<()> {
+    fn check_windows(&mut self, verdicts: &Verdicts, watched: &BTreeMap<&str, Watched>, scene: &Scene) -> Result<()> {
         for breach in &verdicts.breaches {
             let (name, certainly) = breach_of(&breach.trouble).expect("only rows have windows");
             let query = &watched[name.query.as_str()];
@@ -249,6 +274,10 @@ impl Judge {
                 let is_short = query.question.aggregate == Aggregate::Count && row.low < query.limits.below;
                 let is_for_absence = is_short && self.was(false, query, row, (start, end));
                 ensure!(!is_for_absence, "a group is too low while it had no sensor: {breach:?}, for {row:?}");
+                ensure!(
+                    row.settled || !query.may_be_undone(row) || scene.is_finished_somewhere(query, row, end),
+                    "a window that no depot has finished raises an alarm: {breach:?}, for {row:?}"
+                );
                 self.late_windows += u64::from(end + 2 * WARM_UP < verdicts.time);
             }
         }

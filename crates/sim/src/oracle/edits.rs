@@ -1,7 +1,7 @@
 //! Follows the operator's changes. "A restore undoes no change that any hub holds", so restored roots make them again, with the same versions.
 
 use anyhow::{Result, ensure};
-use tiertrack_protocol::timing::RULE_NOTICE;
+use tiertrack_protocol::timing::{CLOCKS_AGREE, RULE_NOTICE};
 use tiertrack_query::{DepotId, Time, Version};
 use tiertrack_root::State;
 
@@ -9,7 +9,7 @@ use super::{Heard, Oracle};
 use crate::excursions::Rule;
 use crate::question::Question;
 use crate::roster::Roster;
-use crate::rows::Watch;
+use crate::rows::{Addition, Watch};
 use crate::truth::DepotTruth;
 
 /// A change that an operator has made.
@@ -27,6 +27,7 @@ pub enum Edit {
 pub(super) struct Made {
     version: Version,
     time: Time,
+    made_by: Time,
     heard: Heard,
     effect: Effect,
 }
@@ -43,6 +44,8 @@ impl Oracle {
     /// `time` is the root's when it was asked, and `state` the root's once it was made.
     pub fn edited(&mut self, edit: Edit, time: Time, moved_at: Option<Time>, state: &State) -> Result<()> {
         let version = state.catalog().version;
+        let latest_tick = state.recorded_time().map(|time| time + CLOCKS_AGREE);
+        let made_by = self.truths.iter().map(|it| it.covered_to).chain(latest_tick).fold(time, Time::max);
         if matches!(edit, Edit::Put(..) | Edit::Rule(_, Some(_))) {
             (0..self.truths.len()).for_each(|depot| self.note_heard(depot, state));
         }
@@ -61,7 +64,10 @@ impl Oracle {
                     "`since` is wrong: {since:?}"
                 );
                 let forgotten = (0..self.truths.len()).map(|depot| self.forgotten(depot, since)).collect();
-                Effect::Query(name, Some(Watch::new(question, Some(time), &self.roster, forgotten).into()))
+                let mut watch = Watch::new(question, Some(time), &self.roster, forgotten);
+                let reported = (0..).zip(&self.truths).filter(|it| it.1.covered_to >= 0);
+                (watch.born, watch.had_reported) = (version, reported.fold(0, |bits, it| bits | 1 << it.0));
+                Effect::Query(name, Some(watch.into()))
             }
             Edit::Delete(name) => Effect::Query(name, None),
             Edit::Rule(name, rule) => {
@@ -78,17 +84,22 @@ impl Oracle {
                     .iter_mut()
                     .zip(&roster.depots)
                     .for_each(|(truth, it)| truth.events.was_retired |= it.retired);
+                for ((truth, was), is) in self.truths.iter_mut().zip(&self.roster.depots).zip(&roster.depots) {
+                    if was.retired && !is.retired {
+                        truth.events.brought_back_by = Some(made_by);
+                    }
+                }
                 self.roster = roster.clone();
                 Effect::Fleet(roster)
             }
         };
-        self.make(Made { version, time, heard: self.heard.clone(), effect });
+        self.make(Made { version, time, made_by, heard: self.heard.clone(), effect });
         Ok(())
     }
 
     fn make(&mut self, made: Made) {
         self.made.push(made.clone());
-        let Made { version, time, heard, effect } = made;
+        let Made { version, time, made_by, heard, effect } = made;
         self.heard = heard;
         match effect {
             Effect::Query(name, Some(watch)) => drop(self.watches.insert(name, *watch)),
@@ -103,7 +114,7 @@ impl Oracle {
                     }
                     for sensor in self.at_roots.depots.get(depot).map_or(0, |it| it.sensors.len())..entry.sensors.len()
                     {
-                        self.additions.insert((depot, sensor), (version, time));
+                        self.additions.insert((depot, sensor), Addition { version, asked_at: time, made_by });
                     }
                 }
                 self.watches.values_mut().for_each(|watch| watch.enrol(&roster));

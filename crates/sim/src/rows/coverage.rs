@@ -4,24 +4,22 @@ use anyhow::{Result, bail, ensure};
 use tiertrack_protocol::answers::Row;
 use tiertrack_query::{Time, Version};
 
+use super::members::Counts;
 use super::{Group, Scene, Seen, Watch};
 use crate::gap::Gap;
 use crate::question::{Bound, Tally};
 
 impl Watch {
-    /// Checks all that a row says of what it covers, as one of a group or else of the whole.
+    /// Checks all that a row says of what it covers, as one of a group or else of the whole. Takes how it was last seen.
     pub(super) fn check_coverage(&mut self, number: Option<usize>, row: &Row, scene: &Scene) -> Result<Seen> {
         let mut seen = self.seen.remove(&(number, row.window)).unwrap_or_default();
-        // A depot that is brought back is like one that is added.
-        seen.settled &= seen.released.depots & !scene.released == 0;
         if !row.held || seen.coverage.is_empty() {
             seen.released = scene.released_now();
         }
         let group = number.map_or(&self.whole, |number| &self.groups[number]);
         let members = &group.members;
-        seen.settled &= seen.coverage.len() == members.len();
         // `trails` is the most that a depot may be behind, and `is_late` whether any is further behind than it may be.
-        let (mut least, mut stale, mut trails, mut is_late) = (None, 0, 10_000, false);
+        let (mut counted, mut trails, mut is_late) = (Vec::new(), 10_000, false);
         let tumbles_every = self.question.every.filter(|_| self.question.over.is_none());
         let end = row.window.zip(tumbles_every).map(|(start, _)| self.question.window(start).end);
         let mut is_owed = false;
@@ -36,9 +34,8 @@ impl Watch {
                 Some((_, last)) => *last = time,
                 None => seen.coverage.push((*depot, time)),
             }
-            let is_out = self.has_left(group, (*depot, sensors), row, scene)
-                || self.came_later(group, (*depot, sensors), row, scene);
-            if scene.released >> depot & 1 == 0 && !is_out {
+            let counts = self.counts((*depot, sensors), (row, end), time, scene);
+            if counts != Counts::No {
                 let entry = &scene.roster.depots[*depot];
                 let is_silent =
                     |&no: &usize| source.silent.contains_key(&entry.sensors[no].name) && entry.shows(no, source.fleet);
@@ -46,25 +43,30 @@ impl Watch {
                 // Only a window that had ended by the depot's return may be owed, and it lacks nothing from before the outage.
                 let owes = source.owed.zip(end).is_some_and(|((from, to), end)| end <= to && from <= time);
                 is_owed |= owes;
-                (trails, is_late) = (entry.stale_after.as_millis().max(trails), is_late || is_behind && !owes);
-                stale += u32::from(source.stale || is_behind || sensors.iter().any(is_silent));
-                least = Some(time.min(least.unwrap_or(Time::MAX)));
+                trails = entry.stale_after.as_millis().max(trails);
+                is_late |= is_behind && !owes && counts == Counts::Yes;
+                counted.push((counts, time, source.stale || is_behind || sensors.iter().any(is_silent)));
             }
         }
-        if self.has_no_sensors(group, row, scene) {
-            (least, stale) = (None, 0);
+        if counted.iter().any(|it| it.0 == Counts::Yes) || self.is_empty(row) {
+            counted.retain(|it| it.0 != Counts::AsLast);
         }
+        let surely = || counted.iter().filter(|it| it.0 == Counts::Yes);
+        let least = surely().map(|it| it.1).min();
+        let is_least = |time: Time| least.is_none_or(|least| time <= least) && row.covered_to.unwrap_or(-1) == time;
+        let is_right = counted.iter().any(|it| is_least(it.1)) || least.or(row.covered_to).is_none();
+        ensure!(is_right, "a row's covered_to is wrong: not {least:?}");
+        let stale = surely().filter(|it| it.2).count()..=counted.iter().filter(|it| it.2).count();
+        ensure!(stale.contains(&(row.stale_sources as usize)), "stale_sources is wrong: not {stale:?}");
         if least.is_none() {
             // Only a depot that has had some of its sensors can show that the window is over.
             let each = members.iter().map(|(depot, _)| scene.roster.depots[*depot].stale_after.as_millis());
             trails = each.max().unwrap_or(trails);
         }
-        ensure!(row.covered_to == least.filter(|&least| least >= 0), "a row's covered_to is wrong: not {least:?}");
-        ensure!(row.stale_sources == stale, "stale_sources is wrong: not {stale}");
 
+        let least = row.covered_to.or(least);
         let is_past = end.is_some_and(|end| least.unwrap_or(Time::MAX) >= end);
         ensure!(is_past || !row.settled, "a row settled too early: it is covered to {least:?}");
-        seen.settled |= row.settled && least.is_some();
         let is_relative = matches!(self.question.bound, Bound::Percent(_));
         // A relative bound can shrink below the width that a lost disk left in a window, and then nothing can narrow that.
         let [has_broken, was_retired] = self.unknown_parts(group, row, scene);
@@ -88,7 +90,6 @@ impl Watch {
         } else if must_be_current && is_late {
             self.gaps.insert(Gap::HeldForGood);
         }
-        self.seen.insert((number, row.window), seen.clone());
         Ok(seen)
     }
 
@@ -97,39 +98,10 @@ impl Watch {
         scene.last_retirement(group.members.iter().flat_map(|(depot, all)| all.iter().map(|&sensor| (*depot, sensor))))
     }
 
-    /// Whether a depot has said that its sensors in a row were retired, before the row's window and before those of others.
-    fn has_left(&self, group: &Group, (depot, sensors): (usize, &[usize]), row: &Row, scene: &Scene) -> bool {
-        let Some((version, time)) = scene.last_retirement(sensors.iter().map(|&sensor| (depot, sensor))) else {
-            return false;
-        };
-        let truth = &scene.truths[depot];
-        !row.held
-            && self.last_retirement(group, scene).is_none_or(|(last, _)| version < last)
-            && truth.version_at(truth.covered_to) >= version
-            && row.window.is_none_or(|start| start >= time)
-    }
-
-    /// Whether a depot's sensors in a row came after those of others and after the row's window, and it has yet to report past that.
-    fn came_later(&self, group: &Group, (depot, sensors): (usize, &[usize]), row: &Row, scene: &Scene) -> bool {
-        let Some(start) = row.window.filter(|_| self.question.over.is_none()) else { return false };
-        let end = self.question.window(start).end;
-        let first = |depot, sensors: &[usize]| sensors.iter().map(|&no| scene.additions.get(&(depot, no))).min()?;
-        scene.sources[depot].covered_to <= Some(end)
-            && first(depot, sensors)
-                .is_some_and(|own| end <= own.1 && group.members.iter().any(|it| first(it.0, &it.1) < Some(own)))
-    }
-
-    /// Whether all of a row's sensors were retired before its window, their depots have said so, and it shows no readings.
-    fn has_no_sensors(&self, group: &Group, row: &Row, scene: &Scene) -> bool {
-        let Some((version, time)) = self.last_retirement(group, scene) else { return false };
-        let knows = |&(depot, _): &(usize, _)| {
-            let truth = &scene.truths[depot];
-            scene.released >> depot & 1 == 1 || truth.version_at(truth.covered_to) >= version
-        };
+    /// Whether a row is as it would be over no readings.
+    fn is_empty(&self, row: &Row) -> bool {
         let mut each = self.by_aggregate(row).into_iter().flatten();
-        let is_empty =
-            each.all(|(it, row)| [row.low, row.high] == [it.question.result(Tally::EMPTY, std::iter::empty()); 2]);
-        !row.held && group.members.iter().all(knows) && row.window.is_none_or(|start| is_empty && start >= time)
+        each.all(|(it, row)| [row.low, row.high] == [it.question.result(Tally::EMPTY, std::iter::empty()); 2])
     }
 
     /// Whether a row's window was open when a hole ended one of its depots' stays, and when one was retired. After a hole "its open windows

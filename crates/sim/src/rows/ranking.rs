@@ -11,6 +11,7 @@ impl Watch {
         let (coverage, released) = match rows.first() {
             Some(first) => {
                 let seen = self.check_coverage(None, first, scene).with_context(|| format!("{first:?}"))?;
+                self.seen.insert((None, None), seen.clone());
                 (seen.coverage, seen.released)
             }
             // An empty ranking states no coverage, so it can be judged only when it has to be current.

@@ -31,7 +31,6 @@ fn row(low: i64, high: i64, changes: Value) -> Row {
 
 const ALWAYS: Lifetime = Lifetime {
     presence: Presence { times: Time::MIN..Time::MAX, absences: Vec::new() },
-    furthest: 25_000,
     trails_to: Time::MAX,
     latest_end: 27_000,
     awaits_relabel: false,
@@ -132,16 +131,15 @@ fn an_overdue_window_past_the_other_limit_pages_though_it_adjoins_a_breach() {
         Rule { fold: Fold::Mean, scale: Scale::Flat, every: Some(tiertrack_query::Every::of(10_000)) },
         AlarmRecord::default(),
     );
-    let life = Lifetime { furthest: 90_000, ..ALWAYS };
     let rows = [9, 0, 0]
         .into_iter()
         .zip(0..)
         .map(|(value, no)| row(value, value, json!({"window": no * 10_000, "covered_to": 5})));
     let alerts = (1..=3).map(|count| {
         let answer = json!({"query": "q", "id": 1, "since": null, "rows": Vec::from_iter(rows.clone().take(count))});
-        let (answer, lifetimes) = (&serde_json::from_value(answer).unwrap(), vec![life.clone()]);
+        let (answer, lifetimes) = (&serde_json::from_value(answer).unwrap(), vec![ALWAYS]);
         let table = Table { answer, alarm: BOTH, behaviour: behaviour(rule, false), lifetimes, first_end: None };
-        let breaches = table.read_overdue(&record);
+        let breaches = table.read_overdue(&record, |_, _| true);
         record.apply(Verdicts { time: count as Time, breaches, ..Verdicts::default() });
         let certain =
             record.alerts().filter(|(trouble, it)| matches!(trouble, Trouble::Breached(_)) && it.alert.is_owed);
@@ -267,7 +265,7 @@ fn no_aggregate_rings_for_readings_that_were_missing_before_its_sensors_existed(
     let rings = |alarm, without_readings, value| {
         let behaviour = Behaviour { without_readings, ..behaviour(rule, false) };
         let test = Test { alarm, behaviour, certainly: true, life };
-        [0, 10_000].map(|window| test.overdue_breach(&row(value, value, json!({"window": window}))).is_some())
+        [0, 10_000].map(|window| test.overdue_breach(&row(value, value, json!({"window": window})), |_| true).is_some())
     };
     assert_eq!(rings(BELOW, Some(0.0), 2), [false, true]);
     assert_eq!(rings(ABOVE, Some(10.0), 8), [false, true]);
@@ -296,10 +294,23 @@ fn a_new_window_neither_clears_an_alarm_nor_raises_one_by_being_empty() {
 
 /// Whether an overdue window from 10 s to 20 s is a certain breach, and a possible one.
 fn overdue(fold: Fold, alarm: Alarm, value: i64, covered_to: Time, life: Lifetime) -> [bool; 2] {
+    overdue_if(true, (fold, alarm), value, covered_to, life)
+}
+
+/// The same, given whether some depot has finished it.
+fn overdue_if(
+    is_finished: bool,
+    (fold, alarm): (Fold, Alarm),
+    value: i64,
+    covered_to: Time,
+    life: Lifetime,
+) -> [bool; 2] {
     let rule = Rule { fold, scale: Scale::Flat, every: Some(tiertrack_query::Every::of(10_000)) };
     let row = row(value, value, json!({"window": 10_000, "covered_to": covered_to, "stale_sources": 1}));
     [true, false].map(|certainly| {
-        Test { alarm, behaviour: behaviour(rule, false), certainly, life: &life }.overdue_breach(&row).is_some()
+        Test { alarm, behaviour: behaviour(rule, false), certainly, life: &life }
+            .overdue_breach(&row, |_| is_finished)
+            .is_some()
     })
 }
 
@@ -308,9 +319,8 @@ fn an_overdue_window_is_judged_on_the_depots_that_have_finished_it() {
     assert_eq!(overdue(Fold::Mean, ABOVE, 9, 3000, ALWAYS), [true, true]);
     assert_eq!(overdue(Fold::Count, BELOW, 2, 3000, ALWAYS), [false, true]);
     assert_eq!(overdue(Fold::Count, BELOW, 2, 25_000, ALWAYS), [true, true]);
-    let nobody = Lifetime { furthest: 15_000, ..ALWAYS };
-    assert_eq!(overdue(Fold::Count, BELOW, 0, 15_000, nobody.clone()), [false, false]);
-    assert_eq!(overdue(Fold::Max, ABOVE, 9, 15_000, nobody), [true, true]);
+    assert_eq!(overdue_if(false, (Fold::Count, BELOW), 0, 15_000, ALWAYS), [false, false]);
+    assert_eq!(overdue_if(false, (Fold::Max, ABOVE), 9, 15_000, ALWAYS), [true, true]);
 }
 
 #[test]

@@ -109,7 +109,8 @@ impl View<'_> {
         let candidates = Vec::from_iter((0..query.groups.len()).filter_map(|row| {
             // A count or sum over retired sensors is zero rather than null, and must not take a place for ever.
             let estimate = query.merit(&read(row))?;
-            (held.is_some() || !self.has_retired(&groups[row * size])).then_some((row as u32, estimate))
+            let has_left = || self.has_no_sensors(query, &groups[row * size], key(query_view.query, row * size, None));
+            (held.is_some() || !has_left()).then_some((row as u32, estimate))
         }));
         let row = |Ranked { group, certain, .. }| {
             let readout = read(group as usize);

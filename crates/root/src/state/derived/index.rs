@@ -92,8 +92,7 @@ impl Default for SensorVersions {
 }
 
 impl SensorVersions {
-    pub(super) const ALWAYS: SensorVersions =
-        SensorVersions { added: 0, retired: Version::MAX, ended: -1, has_gap: false };
+    pub const ALWAYS: SensorVersions = SensorVersions { added: 0, retired: Version::MAX, ended: -1, has_gap: false };
 
     pub(super) fn and(self, other: SensorVersions) -> SensorVersions {
         let (added, retired) = (self.added.min(other.added), self.retired.max(other.retired));

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 use rangemap::RangeSet;
-use tiertrack_query::{Catalog, DepotEntry, DepotId, Millis, QueryId, SensorNo, Time, Version};
+use tiertrack_query::{Catalog, Cell, DepotEntry, DepotId, Millis, QueryId, SensorNo, Time, Version};
 
 use super::index::{Group, Index};
 use crate::state::timeline::Timeline;
@@ -45,13 +45,12 @@ pub(crate) struct Presences<'a> {
     index: &'a Index,
     timeline: &'a Timeline,
     query: QueryId,
-    /// The sensors of each cell, at those depots that have had to be read.
-    sensors: HashMap<DepotId, HashMap<u32, &'a [SensorNo]>>,
+    sensors: CellSensors<'a>,
 }
 
 impl<'a> Presences<'a> {
     pub fn new(catalog: &'a Catalog, index: &'a Index, timeline: &'a Timeline, query: QueryId) -> Self {
-        Presences { catalog, index, timeline, query, sensors: HashMap::default() }
+        Presences { catalog, index, timeline, query, sensors: CellSensors::new(index) }
     }
 
     /// `first_covered` is that of the group's depots.
@@ -67,7 +66,8 @@ impl<'a> Presences<'a> {
         for &(depot, own) in &group.changed {
             match own.has_gap {
                 true => {
-                    working.extend(working_versions(&self.catalog.depots[depot as usize], self.sensors(depot, cell)))
+                    let sensors = self.sensors.of(depot, Cell { query: self.query, group: cell });
+                    working.extend(working_versions(&self.catalog.depots[depot as usize], sensors));
                 }
                 false => working.extend(Some(own.added..own.retired).filter(|it| !it.is_empty())),
             }
@@ -75,13 +75,26 @@ impl<'a> Presences<'a> {
         let whole = working.first().zip(working.last()).map_or(0..0, |(first, last)| first.start..last.end);
         working.gaps(&whole).map(|gap| self.timeline.time_of(gap.start)..self.timeline.time_of(gap.end)).collect()
     }
+}
 
-    fn sensors(&mut self, depot: DepotId, cell: u32) -> &'a [SensorNo] {
-        let (outline, query) = (self.index.outline(depot), self.query);
-        let of_cells = self.sensors.entry(depot).or_insert_with(|| {
-            let feeds = outline.measures().flat_map(|no| outline.feeds(no).map(move |cell| (cell, no)));
-            feeds.filter(|(cell, _)| cell.query == query).map(|(cell, no)| (cell.group, outline.sensors(no))).collect()
+/// Finds the sensors that a depot has in a cell.
+pub(crate) struct CellSensors<'a> {
+    index: &'a Index,
+    /// By group, for those depots and queries that have had to be read.
+    known: HashMap<(DepotId, QueryId), HashMap<u32, &'a [SensorNo]>>,
+}
+
+impl<'a> CellSensors<'a> {
+    pub fn new(index: &'a Index) -> Self {
+        CellSensors { index, known: HashMap::default() }
+    }
+
+    pub fn of(&mut self, depot: DepotId, cell: Cell) -> &'a [SensorNo] {
+        let outline = self.index.outline(depot);
+        let of_cells = self.known.entry((depot, cell.query)).or_insert_with(|| {
+            let feeds = outline.measures().flat_map(|no| outline.feeds(no).map(move |fed| (fed, no)));
+            feeds.filter(|it| it.0.query == cell.query).map(|(fed, no)| (fed.group, outline.sensors(no))).collect()
         });
-        of_cells.get(&cell).copied().unwrap_or_default()
+        of_cells.get(&cell.group).copied().unwrap_or_default()
     }
 }
