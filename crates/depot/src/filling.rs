@@ -35,6 +35,10 @@ pub(super) struct Owed {
     /// There is nothing to do until it has gone.
     is_ready: bool,
     backing: Backing,
+    /// The query, by the version of its birth, that it has begun to fill in.
+    begun: Option<Version>,
+    /// The time of a report that had the last portion of a query whose windows were passed over.
+    passed_over_at: Option<Time>,
 }
 
 /// How far a hub is from having totals with the open windows of the query that was born in this version.
@@ -50,7 +54,15 @@ impl Owed {
     pub fn new(filling: Filling, layout: &Layout, granted: Filled) -> Owed {
         let filling = Filling { is_owed: layout.first_to_fill(filling.filled).is_some(), ..filling };
         // A session's first report must be quick.
-        Owed { filling, entries: Spans::new(), granted, is_ready: true, backing: Backing::None }
+        Owed {
+            filling,
+            entries: Spans::new(),
+            granted,
+            is_ready: true,
+            backing: Backing::None,
+            begun: None,
+            passed_over_at: None,
+        }
     }
 
     /// A grant comes just after a report. Unless a portion is waiting, one is made for the very next, if the depot `is_current`.
@@ -90,6 +102,16 @@ impl Owed {
         true
     }
 
+    /// Forgets what log an earlier query lacked, and returns whether it has. The roots hold that one's windows by [`Filling::lacks_before`], and
+    /// a hub may merge reports. So they must first have `confirmed` one that has its last portion.
+    fn forget_lack(&mut self, cursor: Cursor, confirmed: Time) -> bool {
+        let is_reported = cursor.filling == self.filling && self.filling.lacks_before > 0;
+        if is_reported && *self.passed_over_at.get_or_insert(cursor.time) <= confirmed {
+            (self.filling.lacks_before, self.passed_over_at) = (0, None);
+        }
+        self.filling.lacks_before == 0
+    }
+
     /// Call for each report. A depot that is catching up does that first.
     pub fn take_entries(&mut self, is_behind: bool) -> Spans<MeasureNo> {
         self.is_ready = is_behind;
@@ -120,7 +142,7 @@ impl Filler {
             owed.is_ready = true;
             return Ok(());
         }
-        let kept = self.pass.take().filter(|pass| pass.serves(evaluator, layout, filled));
+        let kept = self.pass.take().filter(|pass| pass.serves(evaluator, layout, (filled, lacks_before)));
         let pass =
             kept.map_or_else(|| FillPass::next(log, evaluator, layout, (filled, lacks_before)), |it| Ok(Some(it)))?;
         let Some(mut pass) = pass else { return Ok(()) };
@@ -156,6 +178,15 @@ impl<L: Log> Depot<L> {
             return Ok(());
         }
         filler.due_at = None;
+        let next = session.numbering.layout.first_to_fill(session.owed.filling.filled).map(|it| it.born());
+        if session.owed.begun != next {
+            if !session.owed.forget_lack(session.cursor, self.confirmed) {
+                session.owed.is_ready = true;
+                return Ok(());
+            }
+            session.owed.begun = next;
+            self.holes.try_again();
+        }
         let Err(error) = filler.work(&self.log, session) else {
             if let Some((_, cursor)) = session.owed.offered().filter(|_| session.owed.is_ready) {
                 self.parents.send(
@@ -169,13 +200,18 @@ impl<L: Log> Depot<L> {
         };
         session.owed.is_ready = true;
         let gap = gap_in(&error, &self.log).ok_or(error)?;
-        // An open window cannot be passed over, so nothing is lost by waiting for room until it closes.
-        let first = session.numbering.layout.first_to_fill(session.owed.filling.filled);
-        let every = first.and_then(|it| it.rule.every);
-        let is_open = every.is_some_and(|it| it.start_of(session.evaluator.time()) <= gap.newest);
-        let lacks_room = self.log.is_short_of_room() || self.holes.is_unwritten(gap.end);
-        let may_come = !self.log.is_short_of_room() && self.fetch_gap(gap) || lacks_room && is_open;
-        if let Some(Session { owed: Owed { filling, .. }, .. }) = self.session.as_mut().filter(|_| !may_come) {
+        let (layout, filled) = (&session.numbering.layout, session.owed.filling.filled);
+        let Some((born, every)) = layout.first_to_fill(filled).and_then(|it| Some((it.born(), it.rule.every?))) else {
+            return Ok(());
+        };
+        // An open window cannot be passed over. Nor is any for a fault that may pass, unless a later query or a retirement would wait as well.
+        let is_open = every.start_of(session.evaluator.time()) <= gap.newest;
+        let is_in_the_way =
+            layout.first_to_fill(Filled { born: born + 1, from: Time::MAX }).is_some() || self.is_retired();
+        let may_come = !self.log.is_short_of_room() && self.fetch_gap(gap);
+        let may_come_later = self.log.is_short_of_room() || self.holes.is_held_up(gap.end);
+        let waits = may_come || is_open || may_come_later && !is_in_the_way;
+        if let Some(Session { owed: Owed { filling, .. }, .. }) = self.session.as_mut().filter(|_| !waits) {
             filling.lacks_before = filling.lacks_before.max(gap.newest + 1);
         }
         Ok(())

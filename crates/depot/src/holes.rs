@@ -41,6 +41,8 @@ pub(super) struct Holes {
     unsupplied: BTreeMap<Mark, Mono>,
     /// Those of them that were supplied, and that the disk did not take. They are no reason for a break.
     unwritten: BTreeSet<Mark>,
+    /// Those of them that a hub or the archive may have, since it gave errors.
+    unsure: BTreeSet<Mark>,
     /// Those whose last fetch waits, or has waited, for every hub. A session ends that.
     insisted: BTreeSet<Mark>,
     filled_at: Option<Mono>,
@@ -82,6 +84,16 @@ impl Holes {
 
     pub fn is_unwritten(&self, end: Mark) -> bool {
         self.unwritten.contains(&end)
+    }
+
+    /// Whether only a failing disk or store has kept that log from coming.
+    pub fn is_held_up(&self, end: Mark) -> bool {
+        self.is_unwritten(end) || self.unsure.contains(&end)
+    }
+
+    /// Has each be sought afresh when it is next needed.
+    pub fn try_again(&mut self) {
+        self.unsupplied.values_mut().for_each(|at| *at = Mono::LONG_AGO);
     }
 }
 
@@ -152,8 +164,10 @@ impl<L: Log> Depot<L> {
             again_at.into_iter().for_each(|at| *at = Mono::LONG_AGO);
         }
         for (end, fetch) in self.holes.fetching.clone() {
+            let is_unsure = self.fetcher.is_unsure(fetch);
             let Some(fetched) = self.fetcher.take(fetch) else { continue };
             self.holes.fetching.remove(&end);
+            _ = if is_unsure { self.holes.unsure.insert(end) } else { self.holes.unsure.remove(&end) };
             let gaps = self.log.gaps().len();
             match replayable(&self.log, fetched, self.convert_totals)
                 .and_then(|it| it.map_or(Ok(false), |it| self.fill(&it.0, it.1)))
@@ -183,6 +197,7 @@ impl<L: Log> Depot<L> {
         if self.session.as_ref().is_some_and(|session| session.is_current()) {
             self.holes.unsupplied.retain(|end, _| is_gap(end));
             self.holes.unwritten.retain(is_gap);
+            self.holes.unsure.retain(is_gap);
             let next = gaps.iter().rfind(|gap| self.is_worth_refilling(now, gap) && !self.holes.has(gap.end));
             if let Some(&gap) = next.filter(|_| self.holes.fetching.is_empty() && !self.log.is_short_of_room()) {
                 self.fetch_gap(gap);

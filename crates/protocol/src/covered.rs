@@ -32,7 +32,7 @@ pub struct LeftOut {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Filling {
     pub filled: Filled,
-    /// It passes over the windows that begin before this, since nobody could supply its log for them.
+    /// It passes over the windows that begin before this, since nobody could supply its log for them. Each query starts again from 0.
     pub lacks_before: Time,
     /// It has more to fill in.
     pub is_owed: bool,

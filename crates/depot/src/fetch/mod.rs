@@ -48,6 +48,8 @@ pub struct Fetcher {
     last_id: u32,
     running: BTreeMap<FetchId, (Walk, Tries)>,
     done: BTreeMap<FetchId, Fetched>,
+    /// Those that have done without a piece which a holder may have, since that gave errors.
+    unsure: BTreeSet<FetchId>,
     strays: Strays,
     canvass: Canvass,
     /// Ends are wanted, though the log does not fit yet.
@@ -100,8 +102,14 @@ impl Fetcher {
     /// `None` until it has finished.
     pub fn take(&mut self, id: FetchId) -> Option<Fetched> {
         let mut fetched = self.done.remove(&id)?;
+        self.unsure.remove(&id);
         tiertrack_records::proof::strip(&mut fetched.stretches);
         Some(fetched)
+    }
+
+    /// Ask before it is taken.
+    pub(super) fn is_unsure(&self, id: FetchId) -> bool {
+        self.unsure.contains(&id)
     }
 
     /// Has a fetch wait for every hub, for as long as the log does not fit.
@@ -142,6 +150,7 @@ impl Fetcher {
         self.for_ends.take_if(|it| *it == id);
         self.running.remove(&id);
         self.done.remove(&id);
+        self.unsure.remove(&id);
     }
 
     /// Records that a hub or the archive holds under this depot's name, and that are not in its log.
@@ -237,7 +246,7 @@ impl Fetcher {
         let mut links = parents.open();
         links.sort_by_key(|&conn| (Some(conn) != self.source, Some(conn) != parents.active()));
         self.waited_at.take_if(|at| links.is_empty() || mono - *at >= HOLE_AFTER / 2);
-        for (walk, tries) in self.running.values_mut() {
+        for (&id, (walk, tries)) in &mut self.running {
             parents.keep_further_links(mono);
             walk.begin(log);
             if tries.follow_links(mono, &links) {
@@ -261,6 +270,7 @@ impl Fetcher {
                     tries.follow_ask(walk.ask());
                 } else if is_over {
                     self.waited_at = tries.has_waited_out().then_some(mono).or(self.waited_at);
+                    self.unsure.extend(tries.has_met_an_error().then_some(id));
                     walk.do_without();
                     tries.follow_ask(walk.ask());
                 } else {

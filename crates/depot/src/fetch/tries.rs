@@ -79,6 +79,11 @@ impl Tries {
         if self.is_vital { is_sure != Some(&true) } else { !self.is_hasty && is_sure == Some(&false) }
     }
 
+    /// Whether a hub has failed to say if it, or its archive, has the piece.
+    pub fn has_met_an_error(&self) -> bool {
+        self.denials.0 == self.ask && self.denials.1.values().any(|is_sure| !is_sure)
+    }
+
     /// Whether this fetch has itself been stalled for long enough to make a hole.
     pub fn has_waited_out(&self) -> bool {
         self.stalled >= HOLE_AFTER

@@ -22,6 +22,7 @@ pub struct FillPass {
     layout: Arc<Layout>,
     floor: Floor,
     filled: Filled,
+    lacks_before: Time,
     born: Version,
     every: Every,
     since: Time,
@@ -79,6 +80,7 @@ impl FillPass {
             layout: layout.clone(),
             floor,
             filled,
+            lacks_before,
             born: first.born(),
             every,
             since,
@@ -93,8 +95,8 @@ impl FillPass {
     }
 
     /// Whether it is still the next that is due, for this evaluator of this layout.
-    pub fn serves(&self, present: &Evaluator, layout: &Arc<Layout>, filled: Filled) -> bool {
-        (self.filled, self.floor) == (filled, present.floor)
+    pub fn serves(&self, present: &Evaluator, layout: &Arc<Layout>, (filled, lacks_before): (Filled, Time)) -> bool {
+        (self.filled, self.lacks_before, self.floor) == (filled, lacks_before, present.floor)
             && (Arc::ptr_eq(&self.layout, layout) || self.layout == *layout)
     }
 

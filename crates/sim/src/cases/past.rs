@@ -6,7 +6,7 @@ use tiertrack_protocol::answers::Row;
 use tiertrack_query::{Evaluator, FillPass, Filled, Floor, Log, MemoryLog, Reading, Time, is_gone};
 use tiertrack_root::Selection;
 
-use super::fixtures::{MEND, count, hushed, plan, play, put_query, read};
+use super::fixtures::{MEND, all_rows, count, hushed, now, plan, play, put_query, read};
 use super::{HOME, after, calm};
 use crate::action::Action;
 use crate::clock::EPOCH;
@@ -110,6 +110,44 @@ fn a_past_window_that_is_in_a_hole_is_held_and_does_not_settle() {
     world.run_for(20_000).unwrap();
     let first = rows(&world, EPOCH).remove(0);
     assert!(first.window == Some(EPOCH) && first.held && !first.settled, "{first:?}");
+}
+
+/// Only the archive has the first minutes of the log, and it is about to be down for two.
+fn with_the_archive_down() -> World {
+    let plan = Plan { retention: 0, has_archive: true, ..Plan::quiet(&[1], 2, [].into()) };
+    let mut world = World::new(plan, false).unwrap();
+    world.run_for(300_000).unwrap();
+    let lose = Action::HubDisk { hub: 0, fault: DiskFault::Lost };
+    play(&mut world, &[(Action::Kill { node: HOME }, 0), (lose, 0), (Action::Start { node: HOME }, 30_000)]);
+    // The judges would demand a current row while the only copy is out of reach.
+    world.has_own_checker = true;
+    after(&mut world, Action::ArchiveDown { millis: 120_000 }, 0);
+    world
+}
+
+fn shows_its_whole_past(world: &mut World, query: usize) -> bool {
+    let (ended, rows) = (Some(now(world) - 20_000), all_rows(world, query));
+    let of_its_start = rows.iter().filter(|row| row.window == rows[0].window);
+    of_its_start.filter_map(|row| row.value).sum::<f64>() > 0.0
+        && rows.iter().all(|row| row.settled || row.window > ended)
+}
+
+#[test]
+fn a_past_waits_for_an_archive_that_gives_errors() {
+    let mut world = with_the_archive_down();
+    after(&mut world, Action::CountThePast { number: 0 }, 100_000);
+    assert!(!shows_its_whole_past(&mut world, 0));
+    world.run_for(400_000).unwrap();
+    assert!(shows_its_whole_past(&mut world, 0));
+}
+
+#[test]
+fn what_one_querys_past_has_done_without_is_sought_again_for_the_next() {
+    let mut world = with_the_archive_down();
+    play(&mut world, &[(Action::CountThePast { number: 0 }, 5000), (Action::CountThePast { number: 1 }, 100_000)]);
+    assert!(all_rows(&mut world, 0)[0].held, "the first has held up the second");
+    world.run_for(400_000).unwrap();
+    assert!(shows_its_whole_past(&mut world, 1) && all_rows(&mut world, 0)[0].held);
 }
 
 #[test]
