@@ -458,6 +458,8 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 
 [Judging every window, however late](../late-windows.md)
 
+- [An outage hid a sliding row's breach](outage-hid-a-sliding-rows-breach.md)
+- [A `too_late` that stood hid the next missed breach](standing-too-late-hid-the-next-breach.md)
 - [An edited query missed late breaches](edited-query-misses-late-breaches.md)
 - [Late readings raised no alarm on `mkt`](late-readings-raised-no-alarm-on-mkt.md)
 - [A late upload that was lost was not flagged at its own time](late-upload-lost.md)

@@ -40,7 +40,8 @@ fn read_nodes(
 ) -> Result<(Signs, Time), SelectionError> {
     let (nodes, status, copied, waits) = root.read(|state| {
         let copied: Vec<_> = state.copied_depots().map(str::to_owned).collect();
-        let waits: Vec<_> = state.awaited_depots().map(|(it, others)| (it.to_owned(), others.join(", "))).collect();
+        let owned = |names: Vec<&str>| names.into_iter().map(str::to_owned).collect();
+        let waits: Vec<_> = state.awaited_depots().map(|(it, others)| (it.to_owned(), owned(others))).collect();
         (look(root, state, &[], Selection::default()), state.status(), copied, waits)
     });
     let standing = record.latest.iter().filter(|(_, it)| it.stands() || it.awaits_proof());

@@ -132,13 +132,15 @@ impl Signs {
     }
 
     /// Adds the depots that can neither break nor be let go, each with those that it is waiting for.
-    pub fn with_waits(mut self, waits: Vec<(String, String)>) -> Self {
+    pub fn with_waits(mut self, waits: Vec<(String, Vec<String>)>) -> Self {
         for (depot, others) in waits {
             let reason = format!(
                 "nobody in reach has its log, so its last values are known only in a sum with those of these depots. It stays \
-                 stale until they are back or are retired from the fleet: {others}"
+                 stale until they are back or are retired from the fleet: {}",
+                others.join(", ")
             );
-            self.of.insert(Trouble::Waiting(depot), Sign::Present { reason, patience: WAITING_FOR });
+            let causes = others.iter().map(|other| (cause(("depot", other)), WAITING_FOR)).collect();
+            self.of.insert(Trouble::Waiting(depot), Sign::Several { reason, causes });
         }
         self
     }
@@ -204,7 +206,7 @@ pub fn awaited_holders(state: &State) -> Vec<(Trouble, Sign)> {
             hubs.join(", "),
             hubs.join(" ")
         );
-        Sign::Present { reason, patience: 0 }
+        Sign::Several { reason, causes: hubs.iter().map(|hub| (cause(("hub", hub)), 0)).collect() }
     };
     state.depots_awaiting_a_holder().map(|(depot, hubs)| (Trouble::Waiting(depot.into()), sign(hubs))).collect()
 }
@@ -228,7 +230,12 @@ fn pending(source: &Source) -> Sign {
         "{} of its readings are kept and do not count yet; see `tiertrack pending list {}`",
         source.pending, source.depot
     );
-    Sign::Present { reason, patience: PENDING_FOR }
+    Sign::Several { reason, causes: doublings(source.pending).collect() }
+}
+
+/// The roots know only how many readings are pending. A few that were left so must not hide thousands more, and each one must not page.
+fn doublings(pending: u32) -> impl Iterator<Item = (Cause, Millis)> {
+    (0..=pending.max(1).ilog2()).map(|power| (power, PENDING_FOR))
 }
 
 /// A retired depot that has pending readings.
@@ -237,7 +244,7 @@ fn pending_at_retired(Source { depot, pending, .. }: &Source) -> Sign {
         "it is retired, and {pending} of its readings do not count yet. Keep it running, even with an empty disk, and see \
          `tiertrack pending list {depot}`. Or give them up with `tiertrack pending discard {depot}`"
     );
-    Sign::Present { reason, patience: PENDING_FOR }
+    Sign::Several { reason, causes: doublings(*pending).chain([(cause("retired"), PENDING_FOR)]).collect() }
 }
 
 fn only_late(source: &Source) -> Sign {
@@ -447,13 +454,26 @@ mod tests {
     }
 
     #[test]
+    fn another_awaited_depot_is_news_and_so_are_twice_as_many_pending_readings() {
+        let causes = |sign: &Sign| if let Sign::Several { causes, .. } = sign { causes.len() } else { 0 };
+        let pending =
+            |count: u32| causes(&signs_of(serde_json::json!({"pending": count}))[&Trouble::Pending("d".into())]);
+        assert_eq!([1, 2, 3, 4, 5000].map(pending), [1, 2, 2, 3, 13]);
+        let waits = vec![("d".into(), vec!["a".into(), "b".into()])];
+        assert_eq!(
+            causes(&Signs::read(&Answers::default(), &[]).with_waits(waits).of[&Trouble::Waiting("d".into())]),
+            2
+        );
+    }
+
+    #[test]
     fn a_retired_depots_pending_readings_keep_their_alarm() {
         let stands = |pending: u32| {
             let source = serde_json::json!({"depot": "d", "hub": "h1", "home": "h1", "covered_to": 5, "readings": 0,
                 "stale": true, "silent": {}, "reset_at": null, "pending": pending});
             let retired = vec![serde_json::from_value(source).unwrap()];
             let signs = Signs::read(&Answers { time: 9 * LOSS_STANDS_FOR, retired, ..Answers::default() }, &[]).of;
-            matches!(signs.get(&Trouble::Pending("d".into())), Some(Sign::Present { .. }))
+            matches!(signs.get(&Trouble::Pending("d".into())), Some(Sign::Several { .. }))
         };
         assert_eq!([0, 1].map(stands), [false, true]);
     }

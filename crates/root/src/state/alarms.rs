@@ -268,6 +268,7 @@ pub struct AlarmRecord {
     pub latest: Alarms,
     /// The windows that an alarm has stood for. Judging one of them again raises nothing.
     /// A sliding row has no windows, so it has the moment at which an alarm last stood for a breach, under [`Trouble::on_side`].
+    /// Under [`Trouble::TooLate`] it has the times at which it was found too late to have been past a limit.
     reported: BTreeMap<Trouble, RangeSet<Time>>,
     /// Ended episodes in the order that they ended, and how many older ones have been dropped.
     history: Shared<VecDeque<(Trouble, Episode)>>,

@@ -1,6 +1,8 @@
 //! A sliding row as it stood at another time than now.
 
-use tiertrack_query::{Every, Key, QueryId, Readout, RowShape, Time};
+use std::ops::Range;
+
+use tiertrack_query::{Every, Key, Millis, QueryId, Readout, RowShape, Span, Time};
 
 use super::rows::merge_parts;
 use crate::State;
@@ -20,6 +22,36 @@ impl State {
             parts.fold(None, |whole, part| merge_parts(fold, whole, part))
         }));
         shape.read(row, &spans)
+    }
+
+    /// Visits each row whose last window starts within `lasts`, with that start. It costs the windows that they span, and not each row's.
+    pub(super) fn each_past_row(
+        &self,
+        (shape, row): (&RowShape, usize),
+        (every, over): (Every, Millis),
+        lasts: Range<Time>,
+        mut visit: impl FnMut(Time, Readout),
+    ) {
+        let cells = Vec::from_iter(shape.cells(row).map(|id| (id, self.catalog.queries[&id.query].rule.fold)));
+        let add = |spans: &mut Vec<Option<Span>>, window: Time| {
+            for (span, &(id, fold)) in spans.iter_mut().zip(&cells) {
+                *span = merge_parts(fold, *span, self.row(Key { id, window: Some(window) }, fold));
+            }
+        };
+        // The rows of one stretch all have its first window. So each is some windows before that, and some from it on.
+        for pivot in lasts.clone().step_by(over as usize) {
+            let mut before = vec![vec![None; cells.len()]];
+            for back in 1..over / every.length() {
+                before.push(before[before.len() - 1].clone());
+                add(&mut before[back as usize], every.shift(pivot, -back));
+            }
+            let mut after = vec![None; cells.len()];
+            for (last, before) in every.starts(pivot, lasts.end - 1).zip(before.into_iter().rev()) {
+                add(&mut after, last);
+                let whole = before.into_iter().zip(&after).zip(&cells).map(|((a, &b), it)| merge_parts(it.1, a, b));
+                visit(last, shape.read(row, &Vec::from_iter(whole)));
+            }
+        }
     }
 
     /// The one last row of each group that has lost its sensors: as it stood at `left_at`, or at the last reading if its depot was

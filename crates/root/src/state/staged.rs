@@ -81,7 +81,9 @@ impl State {
         }
         let published = staged.take_if(|_| staging != Staging::None);
         let pieces = published.iter().flat_map(|staged| &staged.pieces);
-        let mut expired = Expired::default();
+        let moved =
+            report.members.iter().filter(|it| it.cursor.time > self.depots[it.depot as usize].reported.cursor.time);
+        let mut expired = Expired::since(moved.map(|it| self.cursor(it.depot).time).min());
         for (&key, &span) in pieces.flat_map(|piece| piece.iter()).chain(&entries) {
             self.enter(key, span);
             self.judge_if_expired(key, span, &mut expired);

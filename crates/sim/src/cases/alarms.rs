@@ -133,3 +133,37 @@ fn the_judge_notices_an_alarm_that_has_been_taken_away() {
     });
     assert_eq!(complaint.err().map(|it| it.kind).as_deref(), Some("an alarm is missed"));
 }
+
+fn too_late(world: &World) -> Option<Option<Time>> {
+    world.control.state.alarms().get(&Trouble::TooLate(RowName::whole("q0"))).map(|it| it.alert.noticed_at)
+}
+
+/// The first readings have slid out by the depot's return, and the second have not.
+#[test]
+fn a_sliding_row_that_was_past_its_limit_only_during_an_outage_is_too_late() {
+    for (limit, is_missed) in [(10.0, true), (16.0, false)] {
+        let mut world = watching(Question { over: Some(60_000), ..count(10_000) }, above(limit));
+        read_for(&mut world, 4, 0, WARM);
+        play(&mut world, &[(MEND, 26_000), (CUT, 5000)]);
+        read_for(&mut world, 4, 0, WARM);
+        play(&mut world, &[(CUT, 28_000), (MEND, 20_000)]);
+        assert_eq!((too_late(&world).is_some(), stands(&world, Trouble::Breached(row()))), (is_missed, None));
+    }
+}
+
+#[test]
+fn under_a_too_late_that_stands_another_breach_pages_and_more_of_the_same_does_not() {
+    let mut world = watching(Question { aggregate: Aggregate::Avg, over: Some(20_000), ..count(10_000) }, above(5.0));
+    let start = now(&world);
+    world.run_for(600_000).unwrap();
+    let mut pages = |depot: usize, second: Time, value| {
+        let before = too_late(&world);
+        world.send(depot, &[Reading { sensor: 0, time: start + 1000 * second, value }]).unwrap();
+        world.run_for(10_000).unwrap();
+        too_late(&world) != before
+    };
+    assert!(pages(1, 0, COLD) && !pages(1, 100, COLD), "only the first that may have been a breach pages");
+    assert!(pages(1, 200, WARM) && !pages(1, 210, WARM) && !pages(1, 220, WARM));
+    assert!(pages(0, 220, WARM), "another row's is hidden");
+    assert!(pages(1, 400, WARM), "a later one is hidden");
+}
