@@ -84,12 +84,14 @@ impl Life {
     }
 
     /// The version of the fleet that a reading's receipt named, if that had the sensor under its number. Otherwise it is some version that has its
-    /// labels: that of its log time lacks them if another disk had heard of a relabel by then.
+    /// labels: that of its log time lacks them if the sensor had been relabelled or brought back by then.
     pub fn fleet_of(&self, row: &Row) -> Option<tiertrack_query::Version> {
         let before_relabel = |place: usize| {
             let own = Some(&self.descriptions[place]).filter(|it| it.is_retired)?;
-            let is_heir =
-                |it: &&Description| (it.version, it.founded, &it.depot) == (own.version, own.founded, &own.depot);
+            let is_heir = |it: &&Description| {
+                (it.founded, &it.depot) == (own.founded, &own.depot)
+                    && (Some(own.version)..=row.fleet).contains(&Some(it.version))
+            };
             self.descriptions.iter().filter(is_heir).find(|it| !it.is_retired)?;
             Some(self.descriptions[..place].iter().rfind(|it| it.has_number_of(own))?.version)
         };

@@ -18,6 +18,7 @@ pub struct Fleet {
     pub corrections: Vec<Correction>,
     /// The version and `moved_at` of each correction that has been made so far.
     pub(super) versions: Mutex<Vec<(u64, Option<Ms>)>>,
+    pub(super) corrected_at: Mutex<Vec<Ms>>,
     /// The text columns that queries see: `sensor`, `depot`, the sensor's labels and then its depot's.
     pub columns: Vec<String>,
     depot_ids: HashMap<String, usize>,
@@ -94,8 +95,8 @@ impl Fleet {
             sensors.push(Sensor { depot, labels, steps: 0..Step::MAX, successor: None, namesake: None });
         }
         let sensor_ids = sensors.iter().map(|sensor| sensor.name().to_owned()).zip(0..).collect();
-        let (corrections, versions) = Default::default();
-        Ok(Fleet { hubs, depots, sensors, corrections, versions, columns, depot_ids, sensor_ids })
+        let (corrections, versions, corrected_at) = Default::default();
+        Ok(Fleet { hubs, depots, sensors, corrections, versions, corrected_at, columns, depot_ids, sensor_ids })
     }
 
     pub fn depot(&self, name: &str) -> Option<usize> {

@@ -61,6 +61,7 @@ impl History {
             }
         }
         let History { mut batches, steps, .. } = by_log.unwrap_or(by_receipts);
+        fleet.give_own_labels(&watched.corrected_at, batches.iter_mut().flat_map(|batch| &mut batch.1));
         let sightings = &watched.depots[depot].sightings;
         let (breaks, log_times) = (holes::breaks(sightings), Vec::from_iter(batches.iter().map(|batch| batch.0)));
         let destroyed = holes::Case { name, depot, sightings, sent, faults }.check(&breaks, &log_times, found);

@@ -200,7 +200,7 @@ impl Observer {
                 .violations
                 .add(Kind::Progress, self.record.end, || format!("no root took the change of {name}"));
         }
-        Watched { moved_at: self.fleet.moved_at(), ..self.record }
+        Watched { moved_at: self.fleet.moved_at(), corrected_at: self.fleet.corrected_at(), ..self.record }
     }
 
     fn receive(&mut self, request: &mut Request, root: usize, form: Form, at: Ms, frame: &Frame) {

@@ -36,6 +36,9 @@ pub struct Watched {
     pub closed: bool,
     /// What the reply to each correction said.
     pub moved_at: Vec<Option<Ms>>,
+    /// The time that the audit log gives for each.
+    #[serde(default)]
+    pub corrected_at: Vec<Ms>,
     pub excursions: Excursions,
     pub epochs: Vec<super::epochs::Epoch>,
     pub archive: Option<Archive>,

@@ -97,12 +97,6 @@ impl<L: Log> Depot<L> {
         self.log.tip().facts.heard.iter().rev().take_while(|it| it.1.fleet >= retired).last().map(|it| it.0)
     }
 
-    /// The number in a sensor's stay that had its labels at a time, as far as the log shows.
-    pub(super) fn number_at(&self, sensor: SensorNo, time: Time) -> SensorNo {
-        let mut stay = self.numbering.relabels.stay(&sensor).iter().copied();
-        stay.find(|&no| self.retired_at(no) > Some(time)).unwrap_or(sensor)
-    }
-
     /// Logs what is owed, at `time` or as soon after it as is free. Comes before any other record is logged.
     pub(super) fn log_heard(&mut self, time: Time) -> io::Result<()> {
         self.save_unsaved_note()?;

@@ -10,7 +10,7 @@ use tiertrack_protocol::timing::{CURSOR_ROUNDING, READING_AHEAD};
 use tiertrack_protocol::{LogId, Now};
 use tiertrack_query::{Batch, Doubt, Log, Reading, Record, SensorNo, Stamp, Time, Version};
 
-use super::judging::{Draft, Judge, Verdict};
+use super::judging::{Draft, Judge, Numbers, Verdict};
 use super::stamps::{Dater, Stamping};
 use super::{Depot, Origin, Sending, TooWide};
 
@@ -76,8 +76,11 @@ impl Receipt {
 #[derive(Clone, Copy)]
 pub(crate) struct Offer<'a, 'b> {
     pub items: &'a [Item<'b>],
-    /// Without these, each goes under its sensor's present number.
+    /// As in [`Numbers`].
     pub numbers: &'a [SensorNo],
+    pub accepted_as: &'a [SensorNo],
+    /// The version that they will be logged under.
+    pub fleet: Version,
     pub stamps: &'a [Option<Stamping>],
 }
 
@@ -248,8 +251,8 @@ impl<L: Log> Depot<L> {
     }
 
     /// Logs what is new among readings that this depot has acknowledged before. They are rejected only if they conflict. If `logged_at` is
-    /// given it must be free, and they go under the fleet that the log has last heard of. A sensor that has left that keeps its number.
-    /// So does one that has been relabelled, since a reading keeps the labels that it was acknowledged under.
+    /// given it must be free, and they go under the fleet that the log has last heard of. They then keep their numbers, unless
+    /// those have left. Otherwise they have yet to count anywhere, and get the labels of their own times.
     pub fn offer(
         &mut self,
         now: Now,
@@ -283,7 +286,8 @@ impl<L: Log> Depot<L> {
                 let has_worked = self.worked_to(self.numbering.relabels.last(sensor)).is_none_or(|to| time <= to);
                 it.0.contains(&sensor) && (it.1.left.is_some() || origin.waives(Doubt::Move) && has_worked)
             });
-            let present = numbers.iter().rfind(works).filter(|no| is_other_stay(no) && !is_in_own_stay);
+            let is_cleared = origin.waives(Doubt::Move) && self.precedes_unreleased_stay(sensor, time);
+            let present = numbers.iter().rfind(works).filter(|no| is_other_stay(no) && !is_in_own_stay && !is_cleared);
             (Ok(Incoming { sensor: name, time, value }), *present.unwrap_or(&sensor))
         };
         let (mut items, numbers): (Vec<_>, Vec<_>) = readings.iter().map(named).unzip();
@@ -297,7 +301,9 @@ impl<L: Log> Depot<L> {
                 stamps.push(stamp.map(|stamp| dater.fit_in(reading, stamp)).transpose()?);
             }
         }
-        let offer = Offer { items: &items, numbers: &numbers, stamps: &stamps };
+        let accepted_as = Vec::from_iter(readings.iter().filter(|_| logged_at.is_some()).map(|it| it.sensor));
+        let offer =
+            Offer { items: &items, numbers: &numbers, accepted_as: &accepted_as, fleet: heard, stamps: &stamps };
         let (mut draft, receipt) = self.judge_batch(now, origin, offer, false)?;
         if let Some(fleet) = taken_under.filter(|&it| it != heard && draft.has_counted_any()) {
             let late = draft.others.iter().filter(|it| matches!(it, Record::Late { .. })).count();
@@ -312,16 +318,17 @@ impl<L: Log> Depot<L> {
         &mut self,
         now: Now,
         origin: Origin,
-        Offer { items, numbers, stamps }: Offer,
+        Offer { items, numbers, accepted_as, fleet, stamps }: Offer,
         may_leave_rest: bool,
     ) -> Result<(Draft, Receipt), IntakeError> {
         self.follow_pending()?;
-        let (mut judge, order) = (Judge::new(self, now, origin), in_order_of_time(items));
+        let (mut judge, order) = (Judge::new(self, now, origin, fleet), in_order_of_time(items));
         let mut verdicts = Vec::with_capacity(items.len());
         for &index in &order {
             let verdict = match &items[index] {
                 Ok(incoming) => {
-                    judge.judge(*incoming, numbers.get(index).copied(), stamps.get(index).and_then(Option::as_ref))?
+                    let [offered, accepted] = [numbers, accepted_as].map(|it| it.get(index).copied());
+                    judge.judge(*incoming, Numbers { offered, accepted }, stamps.get(index).and_then(Option::as_ref))?
                 }
                 Err(malformed) => Verdict::Rejected(Reason::Malformed, malformed.why.clone()),
             };
@@ -395,7 +402,8 @@ impl<L: Log> Depot<L> {
                 Stamp::joined(draft.stamps)
                     .into_iter()
                     .map(Record::Stamp)
-                    .chain(draft.is_history.then_some(Record::History)),
+                    .chain(draft.is_history.then_some(Record::History))
+                    .chain(draft.backdated.into_iter().map(Record::Backdated)),
             );
             let has_stamps = !stamps.is_empty();
             let batch = Batch { logged_at, boot: self.boot, readings: draft.readings, others: draft.others };

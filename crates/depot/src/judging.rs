@@ -10,9 +10,12 @@ use std::io;
 use foldhash::{HashMap, HashMapExt};
 use tiertrack_protocol::rejections::{Reason, TOO_WIDE};
 use tiertrack_protocol::{END_OF_TIME, Now, YEAR_2000};
-use tiertrack_query::{Age, Doubt, Found, Gap, Log, MAX_VALUE, Millis, Reading, Record, SensorNo, Stamp, Time, gap_in};
+use tiertrack_query::{
+    Age, Doubt, Found, Gap, Log, MAX_VALUE, Millis, Reading, Record, SensorNo, Stamp, Time, Version, gap_in,
+};
 
 use super::intake::{EARLY, Incoming, IntakeError, decimal};
+use super::own_labels::between;
 use super::spread::Spread;
 use super::stamps::Stamping;
 use super::{Depot, Origin, Place};
@@ -35,6 +38,8 @@ pub(super) struct Judge<'a, L> {
     depot: &'a Depot<L>,
     now: Now,
     origin: Origin,
+    /// The version that the batch is logged under.
+    fleet: Version,
     /// See [`Depot::can_judge_to`] and [`Depot::takes_readings_to`].
     can_judge_to: Time,
     takes_readings_to: Time,
@@ -62,6 +67,8 @@ pub(super) struct Draft {
     pub lacks: Option<Gap>,
     /// The sensors that have just sent late readings.
     pub late: BTreeSet<SensorNo>,
+    /// Each needs a [`Record::Backdated`].
+    pub backdated: BTreeSet<SensorNo>,
 }
 
 impl Draft {
@@ -72,6 +79,15 @@ impl Draft {
     pub fn is_empty(&self) -> bool {
         self.readings.is_empty() && self.others.is_empty()
     }
+}
+
+/// The numbers that a reading is offered with.
+#[derive(Clone, Copy)]
+pub(super) struct Numbers {
+    /// It says which stay is meant. Without it, that is its sensor's present one.
+    pub offered: Option<SensorNo>,
+    /// The one that a disk has accepted it under. It keeps that if it can, and otherwise goes by its time.
+    pub accepted: Option<SensorNo>,
 }
 
 #[derive(Clone, Copy)]
@@ -92,13 +108,14 @@ fn rejected(reason: Reason, why: impl Into<String>) -> Verdict {
 }
 
 impl<'a, L: Log> Judge<'a, L> {
-    pub fn new(depot: &'a Depot<L>, now: Now, origin: Origin) -> Self {
+    pub fn new(depot: &'a Depot<L>, now: Now, origin: Origin, fleet: Version) -> Self {
         let spread = Spread::new(&depot.numbering.layout);
         let (can_judge_to, takes_readings_to) = (depot.can_judge_to(now), depot.takes_readings_to(now));
         Judge {
             depot,
             now,
             origin,
+            fleet,
             can_judge_to,
             takes_readings_to,
             spread,
@@ -108,17 +125,16 @@ impl<'a, L: Log> Judge<'a, L> {
         }
     }
 
-    /// Without a `number`, it goes under its sensor's present one.
     pub fn judge(
         &mut self,
         incoming: Incoming<'a>,
-        number: Option<SensorNo>,
+        given: Numbers,
         stamping: Option<&Stamping>,
     ) -> Result<Verdict, IntakeError> {
-        let Some(stamping) = stamping else { return self.judge_reading(incoming, number, None) };
+        let Some(stamping) = stamping else { return self.judge_reading(incoming, given, None) };
         let count = |draft: &Draft| draft.readings.len() + draft.others.len();
         let before = count(&self.draft);
-        let verdict = self.judge_reading(incoming, number, Some(stamping))?;
+        let verdict = self.judge_reading(incoming, given, Some(stamping))?;
         if count(&self.draft) > before {
             self.draft.stamps.push(stamping.stamp.of(self.added[incoming.sensor].reading));
         } else if stamping.is_news() && matches!(verdict, Verdict::Duplicate | Verdict::Pending) {
@@ -133,7 +149,7 @@ impl<'a, L: Log> Judge<'a, L> {
     fn judge_reading(
         &mut self,
         incoming: Incoming<'a>,
-        number: Option<SensorNo>,
+        given: Numbers,
         stamping: Option<&Stamping>,
     ) -> Result<Verdict, IntakeError> {
         // It may be a repeat of one that is dated so much earlier, here or at another depot.
@@ -167,7 +183,7 @@ impl<'a, L: Log> Judge<'a, L> {
         let may_have_crossed = reach > 0
             && !(self.origin.waives(Doubt::Move) || self.origin == Origin::Checked)
             && self.depot.may_repeat_across_move(incoming, across);
-        let placed = self.number(incoming, number, stamping.map_or(Age::Fresh, |it| it.stamp.age()));
+        let placed = self.number(incoming, given.offered, stamping.map_or(Age::Fresh, |it| it.stamp.age()));
         let placed = placed.map(|(no, doubt)| (no, doubt.or(may_have_crossed.then_some(Doubt::Move))));
         let is_kept =
             || numbers.iter().any(|&no| self.depot.pending.within(no, time..=time).any(|it| it.value == value));
@@ -188,14 +204,54 @@ impl<'a, L: Log> Judge<'a, L> {
             return Ok(verdict);
         }
         self.draft.lacks = self.draft.lacks.max(lacks);
-        let position = match suspicion.or(self.clock_doubt(incoming)).or(doubt).or(lacks.map(|_| Doubt::Hole)) {
-            Some(doubt) => Position::Unknown(doubt),
-            None => self.position(reading)?,
+        let keeps_number = given.accepted == Some(sensor);
+        let added = match suspicion.or(self.clock_doubt(incoming)).or(doubt).or(lacks.map(|_| Doubt::Hole)) {
+            Some(doubt) => Added { reading, position: Position::Unknown(doubt) },
+            None if keeps_number => Added { reading, position: self.position(reading)? },
+            None => self.under_own_labels(reading, numbers)?,
         };
-        if let (Position::Unknown(_), Some(_)) = (position, pending) {
+        if let (Position::Unknown(_), Some(_)) = (added.position, pending) {
             return Ok(Verdict::Pending);
         }
-        self.add(name, Added { reading, position })
+        let verdict = self.add(name, added)?;
+        if let Verdict::Accepted = verdict {
+            let is_sent_late = matches!(added.position, Position::Between(..)) && self.is_first_hand();
+            self.draft.late.extend(is_sent_late.then_some(sensor));
+            self.note_if_backdated(added, keeps_number);
+        }
+        Ok(verdict)
+    }
+
+    /// Places a reading under the number that had its sensor's labels at its time. One that must wait is numbered when it counts.
+    fn under_own_labels(&mut self, reading: Reading, numbers: &[SensorNo]) -> io::Result<Added> {
+        if numbers.len() == 1 {
+            return Ok(Added { reading, position: self.position(reading)? });
+        }
+        let depot = self.depot;
+        let sensor = depot.number_at(reading.sensor, reading.time, (self.fleet, depot.date(self.now)));
+        let (own, position) = (Reading { sensor, ..reading }, self.position(Reading { sensor, ..reading })?);
+        let reading = match position {
+            Position::Newest => between(own, self.newest_number(sensor), None),
+            // One that an operator has accepted without its neighbours is its own `after`.
+            Position::Between(before, after) => between(own, before.map(|it| it.sensor), Some(after.sensor)),
+            Position::Unknown(_) => reading,
+        };
+        Ok(Added { reading, position })
+    }
+
+    /// That of the newest reading which the log has of a sensor's stay.
+    fn newest_number(&self, sensor: SensorNo) -> Option<SensorNo> {
+        self.depot.numbering.relabels.newest(sensor, &self.depot.log.tip().last).map(|it| it.sensor)
+    }
+
+    /// The rules still follow a run whose stay has nothing newer, though the roots have cut it where its number was retired.
+    fn note_if_backdated(&mut self, Added { reading, position }: Added, keeps_number: bool) {
+        let is_retired = |no: SensorNo| self.depot.numbering.layout.sensors[usize::from(no)].is_retired_by(self.fleet);
+        // What an old image has read since the retirement is no part of the run that was cut.
+        let is_backdated = is_retired(reading.sensor)
+            && !(keeps_number && self.depot.worked_to(reading.sensor) < Some(reading.time))
+            && (matches!(position, Position::Newest) || self.newest_number(reading.sensor).is_some_and(is_retired));
+        self.draft.backdated.extend(is_backdated.then_some(reading.sensor));
     }
 
     /// This log has not acknowledged its readings, so they may still be refused.
@@ -203,14 +259,16 @@ impl<'a, L: Log> Judge<'a, L> {
         matches!(self.origin, Origin::Gateway | Origin::Broker | Origin::Rescued | Origin::Kept)
     }
 
-    /// The number to log a new reading under, and any doubt that a move casts on it.
+    /// A number of the stay that a new reading belongs to, and any doubt that a move casts on it.
     fn number(
         &self,
         incoming: Incoming,
         own: Option<SensorNo>,
         age: Age,
     ) -> Result<(SensorNo, Option<Doubt>), Verdict> {
-        if let Some(own) = own.filter(|_| self.origin == Origin::Checked) {
+        let is_cleared =
+            |&no: &SensorNo| self.origin.waives(Doubt::Move) && self.depot.precedes_unreleased_stay(no, incoming.time);
+        if let Some(own) = own.filter(|no| self.origin == Origin::Checked || is_cleared(no)) {
             return Ok((own, None));
         }
         let numbering = &self.depot.numbering;
@@ -326,8 +384,6 @@ impl<'a, L: Log> Judge<'a, L> {
             Position::Newest => self.draft.readings.push(reading),
             Position::Between(before, after) => {
                 self.late.insert(self.depot.numbering.relabels.stay(&reading.sensor)[0], (reading, after));
-                let sender = self.is_first_hand().then_some(reading.sensor);
-                self.draft.late.extend(sender);
                 self.draft.others.push(Record::Late { reading, before, after });
             }
             Position::Unknown(doubt) => {

@@ -32,6 +32,7 @@ mod omissions;
 mod only_late;
 mod opening;
 mod owed_rechecks;
+mod own_labels;
 mod pace;
 mod parents;
 mod paying;

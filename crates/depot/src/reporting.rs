@@ -29,7 +29,7 @@ impl<L: Log> Depot<L> {
         let to = session.next_time(if self.sealed > clock + SEAL_LEASE { self.sealed } else { clock });
         self.tell_of_unsigned_copies(now.mono);
         let is_too_soon = self.parents.is_out_of_touch(now.mono)
-            || self.awaits_revival(now.mono)
+            || self.awaits_revival(now.mono)?
             || self.leans_on_earlier_boot(to)?;
         let sealing = if is_too_soon { Ok(()) } else { self.seal(to) };
         let session = self.session.as_mut().expect("it was there a moment ago");

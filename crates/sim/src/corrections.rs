@@ -138,6 +138,7 @@ impl Roster {
             added: None,
             retired_in: None,
             moved_at: None,
+            retired_at: None,
             profiles,
             ..sensor
         });

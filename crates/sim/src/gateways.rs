@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result, ensure};
 use tiertrack_depot::{Incoming, Origin, Receipt, Sending, TooWide};
-use tiertrack_query::{Log, Mark, Millis, Reading, Record, SensorNo, Version};
+use tiertrack_query::{Log, Logged, Mark, Millis, Reading, Record, SensorNo, Version};
 
 use super::clock::{DAY, EPOCH, HOUR, NEVER};
 use super::gap::Gap;
@@ -102,13 +102,14 @@ impl World {
             |&Reading { sensor, time, value }| Ok(Incoming { sensor: &sensors[usize::from(sensor)].name, time, value });
         let (items, too_wide) = (&mut Vec::from_iter(batch.iter().map(named)), TooWide::Rejected);
         let sending = Sending { origin: Origin::Gateway, items, sent: &[], key: None, too_wide, is_history };
+        let lasts = process.log().tip().last.clone();
         let outcome = process.take(site.clock.now(at), sending);
         let marks = self.read_disk(node)?;
         match outcome {
             Ok(receipt) => {
                 let site = self.site_mut(node);
                 (site.refusing_since, site.witness) = (None, receipt.logged_at.or(site.witness));
-                let verdict = self.take_receipt(node, depot, batch, &receipt, &marks);
+                let verdict = self.take_receipt(node, depot, batch, &receipt, (&marks, &lasts));
                 self.if_judged(verdict).map(|()| Some(receipt))
             }
             Err(why) => {
@@ -125,7 +126,7 @@ impl World {
         depot: usize,
         batch: &[Reading],
         receipt: &Receipt,
-        marks: &[Mark],
+        (marks, lasts): (&[Mark], &[Option<Logged>]),
     ) -> Result<()> {
         self.judge_start(node, depot);
         let (at, site) = (self.now, self.site(node));
@@ -145,7 +146,11 @@ impl World {
         let Oracle { roster, ledger, truths, gaps, .. } = &mut self.oracle;
         let (entry, truth) = (&roster.depots[depot], &mut truths[depot]);
         let lines = Vec::from_iter(marks.iter().filter_map(|&mark| truth.events.written.get(mark)));
-        let exchange = Exchange { batch, receipt, lines: &lines, entry, clock, at };
+        let newest_number = &|own: usize| {
+            let before = |&no: &usize| entry.first_of_stay(no) == entry.first_of_stay(own) && lasts[no].is_some();
+            (0..lasts.len()).filter(before).max_by_key(|&no| lasts[no].map(|it| it.time))
+        };
+        let exchange = Exchange { batch, receipt, lines: &lines, newest_number, entry, clock, at };
         let taken = exchange.check(ledger, gaps)?;
         let is_outdated = batch.iter().any(|&it| exchange.sensor_for(it).is_some_and(|no| entry.sensors[no].retired));
         truth.receipts.note(receipt, &taken);

@@ -6,7 +6,8 @@ use anyhow::{Result, ensure};
 use foldhash::HashMap;
 use tiertrack_depot::Receipt;
 use tiertrack_protocol::answers::Source;
-use tiertrack_query::{Reading, Time};
+use tiertrack_protocol::timing::CLOCK_TOLERANCE;
+use tiertrack_query::{Reading, Record, Time};
 
 use super::clock::{EPOCH, Instant};
 use super::gap::{Gap, Gaps};
@@ -20,6 +21,8 @@ pub struct Exchange<'a> {
     pub receipt: &'a Receipt,
     /// What it wrote meanwhile.
     pub lines: &'a [&'a Line],
+    /// The number of the newest reading that a sensor's stay had in order before that.
+    pub newest_number: &'a dyn Fn(usize) -> Option<usize>,
     pub entry: &'a roster::Depot,
     /// The time that it goes by.
     pub clock: Time,
@@ -82,13 +85,30 @@ impl Exchange<'_> {
         let (no, receipt) = (usize::from(logged.sensor), self.receipt);
         // A depot that has heard of a move may take what is dated before it, until it has reported that.
         let is_queued = self.entry.sensors[no].moved_at >= Some(logged.time);
-        ensure!(sensor == Some(no) || is_queued, "a reading that its fleet refuses was logged: {line:?}: {receipt:?}");
+        ensure!(sensor.is_some() || is_queued, "a reading that its fleet refuses was logged: {line:?}: {receipt:?}");
+        if let Some(present) = sensor {
+            let has_own_labels = self.has_own_labels(logged, line, present);
+            ensure!(has_own_labels, "a reading lacks the labels of its time: {line:?}: {receipt:?}");
+        }
         let is_as_told = (Some(line.logged_at), line.fleet) == (receipt.logged_at, receipt.fleet);
         ensure!(
             is_as_told && line.logged_at <= receipt.through,
             "a receipt is not what was logged: {line:?}: {receipt:?}"
         );
         Ok(())
+    }
+
+    /// Its neighbours' labels go first, since "a depot that has yet to hear of a change goes on under the old labels".
+    fn has_own_labels(&self, logged: Reading, line: &Line, present: usize) -> bool {
+        let (no, due) = (usize::from(logged.sensor), self.entry.number_at(present, logged.time));
+        let (least, most) = match line.record {
+            Err(Record::Late { before, after, .. }) => (before.map_or(0, |it| it.sensor.into()), after.sensor.into()),
+            _ => ((self.newest_number)(no).unwrap_or(0), usize::MAX),
+        };
+        // A depot does not believe a change that is dated ahead of its own clock.
+        let date = self.clock.min(line.logged_at).min(EPOCH + self.at);
+        let is_in_doubt = self.entry.sensors[due].retired_at > Some(date + CLOCK_TOLERANCE / 2);
+        no == if least <= most { due.clamp(least, most) } else { due } || is_in_doubt && (due..=present).contains(&no)
     }
 }
 

@@ -100,6 +100,9 @@ pub struct Sensor {
     pub profiles: Vec<(Option<Version>, Profile)>,
     /// Of the move that ended its stay.
     pub moved_at: Option<Time>,
+    /// The roots' time when they were asked to retire it.
+    #[serde(skip)]
+    pub retired_at: Option<Time>,
 }
 
 impl Sensor {
@@ -140,6 +143,16 @@ impl Depot {
     pub fn before_relabel(&self, sensor: usize) -> Option<usize> {
         let own = &self.sensors[sensor];
         self.sensors[..sensor].iter().rposition(|it| it.id == own.id && it.retired_in == own.added)
+    }
+
+    /// "A reading has the labels that its sensor had at the reading's own time." This is the number that had them, of those up to
+    /// `sensor` that no move has parted from it.
+    pub fn number_at(&self, sensor: usize, time: Time) -> usize {
+        let own = &self.sensors[sensor];
+        let earlier = self.sensors[..sensor].iter().rposition(|it| it.id == own.id);
+        let had_them =
+            |&no: &usize| self.sensors[no].moved_at == own.moved_at && Some(time) <= self.sensors[no].retired_at;
+        earlier.filter(had_them).map_or(sensor, |earlier| self.number_at(earlier, time))
     }
 
     /// Whether a source under this version of the fleet means this sensor by its name.
@@ -188,9 +201,9 @@ impl Roster {
         let kind = KINDS[(depot + sensors.len()) % KINDS.len()];
         let (name, limit) = (format!("s{depot}-{}", sensors.len()), LIMITS[(depot + sensors.len()) % LIMITS.len()]);
         let labels = Labels { region, kind, limit, depot: Node::Depot(depot).to_string(), sensor: name.clone() };
-        let (id, (added, retired_in, profiles, moved_at)) =
+        let (id, (added, retired_in, profiles, moved_at, retired_at)) =
             (SensorId { depot, number: sensors.len() }, Default::default());
-        sensors.push(Sensor { id, name, labels, retired: false, added, retired_in, profiles, moved_at });
+        sensors.push(Sensor { id, name, labels, retired: false, added, retired_in, profiles, moved_at, retired_at });
     }
 
     /// Notes that the root has made this the fleet.
@@ -202,6 +215,12 @@ impl Roster {
                 sensor.profiles.iter_mut().for_each(|profile| profile.0 = profile.0.or(Some(version)));
             }
         }
+    }
+
+    /// Notes when the last change was asked for.
+    pub fn date_retirements(&mut self, time: Time) {
+        let retired = self.depots.iter_mut().flat_map(|it| &mut it.sensors).filter(|it| it.retired_in.is_some());
+        retired.for_each(|it| it.retired_at = it.retired_at.or(Some(time)));
     }
 
     /// Ends the stays of the sensors that a version has put at other depots. Returns whether there are any.

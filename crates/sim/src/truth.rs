@@ -323,6 +323,8 @@ impl DepotTruth {
                 Err(Record::Late { before, after, .. }) => Some((before, after)),
                 _ => None,
             };
+            let numbers = [fact.previous, Some(reading), fact.next].into_iter().flatten().map(|it| it.sensor);
+            ensure!(!is_its_only_log || numbers.is_sorted(), "a sensor's numbers fall as time rises: {line:?}");
             ensure!(logged == neighbours, "a reading has the wrong neighbours: {line:?}, and not {neighbours:?}");
         }
         Ok(())

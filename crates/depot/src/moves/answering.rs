@@ -144,7 +144,7 @@ impl<L: Log> Depot<L> {
             }
             for index in indexes {
                 let (Point { time, value }, twin) = (points[index].1, twins.get(&index));
-                let reading = Reading { sensor: self.number_at(sensor, time), time, value };
+                let reading = Reading { sensor, time, value };
                 outcomes[index] = Outcome::Taken;
                 let (twin, mark) =
                     if let Some(&Twin::Uncounted(mark)) = twin { (None, Some(mark)) } else { (twin, None) };

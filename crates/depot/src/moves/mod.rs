@@ -3,7 +3,8 @@
 //! A reading can count in only one stay at a time. The old stay may count what is dated up to `moved_at`, until it is **released**. The
 //! new one counts what is dated later at once, and anything earlier only when every earlier stay is released and is known to lack it.
 //!
-//! A stay's first readings may repeat the last of the stay before, so they are checked too. If it ends meanwhile, its release waits for that.
+//! A stay's first readings may repeat the last of the stay before, so they are checked too. If it ends during any check, its release waits for that,
+//! since the next stay may be another owner's.
 //! Those checks ask only about stays that had ended when it began, so no two releases wait for each other.
 
 mod answering;
@@ -92,9 +93,14 @@ impl<L: Log> Depot<L> {
     fn stay_that_checks(&self, no: SensorNo, times: &RangeInclusive<Time>) -> Option<(SensorNo, &Stay)> {
         let has_them = |stay: &Stay| {
             let end = stay.left.as_ref().map(|left| left.moved_at);
-            !stay.earlier.is_empty() && stay.came < Some(*times.start()) && Some(*times.end()) <= end
+            !stay.earlier.is_empty() && Some(*times.end()) <= end
         };
         self.unreleased_stay(no).filter(|it| has_them(it.1))
+    }
+
+    /// Whether a reading is from before its number's stay, which has ended and waits for such readings to be checked.
+    pub(crate) fn precedes_unreleased_stay(&self, no: SensorNo, time: Time) -> bool {
+        self.stay_that_checks(no, &(time..=time)).is_some_and(|it| Some(time) <= it.1.came)
     }
 
     /// The last time that a retired sensor's readings count without an operator. A disk that hears of the retirement late logs that where its
@@ -131,6 +137,12 @@ impl<L: Log> Depot<L> {
             .any(|(numbers, _)| numbers.contains(&one) && numbers.contains(&other))
     }
 
+    /// A name's numbers that no move parts from this one, oldest first. A retirement may.
+    pub(crate) fn numbers_between_moves<'a>(&'a self, sensor: &'a SensorNo) -> &'a [SensorNo] {
+        let own = between_moves(&self.numbering, self.name_of(*sensor)).find(|it| it.contains(sensor));
+        own.unwrap_or(std::slice::from_ref(sensor))
+    }
+
     pub(crate) fn latest_stay(&self, name: &str) -> Option<&Stay> {
         stays_of(&self.numbering, name).next().map(|it| it.1)
     }
@@ -139,6 +151,10 @@ impl<L: Log> Depot<L> {
 /// A name's stays here that a move began or ended, the latest first, each with its numbers.
 fn stays_of<'a>(numbering: &'a Numbering, name: &str) -> impl Iterator<Item = (&'a [SensorNo], &'a Stay)> + use<'a> {
     let stays = &numbering.layout.stays;
-    let spells = numbering.all_of_name(name).chunk_by(|_, next| !stays.contains_key(next));
-    spells.rev().filter_map(|numbers| Some((numbers, stays.get(&numbers[0])?)))
+    between_moves(numbering, name).filter_map(|numbers| Some((numbers, stays.get(&numbers[0])?)))
+}
+
+/// A name's numbers, parted at each move, the latest first.
+fn between_moves<'a>(numbering: &'a Numbering, name: &str) -> impl Iterator<Item = &'a [SensorNo]> + use<'a> {
+    numbering.all_of_name(name).chunk_by(|_, next| !numbering.layout.stays.contains_key(next)).rev()
 }

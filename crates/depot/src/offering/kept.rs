@@ -110,7 +110,7 @@ impl<L: Log> Depot<L> {
         let clock = self.clock.at(now).max(promised + 1).max(self.sealed + 1);
         let free = |depot: &Self| clock.max(depot.log.last_time().map_or(0, |last| last + 1));
         self.log_heard_of(free(self), fleet)?;
-        let offer = Offer { items: &items, numbers: &numbers, stamps: &stamps };
+        let offer = Offer { items: &items, numbers: &numbers, accepted_as: &[], fleet, stamps: &stamps };
         let (draft, receipt) = self.judge_batch(now, Origin::Kept, offer, false)?;
         self.log_draft(now, Some(free(self)), draft, receipt)
     }

@@ -165,7 +165,7 @@ impl<L: Log> Depot<L> {
     }
 
     /// A sensor's reading waits for the first of these whose time it is not past.
-    fn waits(&self, no: SensorNo, can_judge_to: Time, gaps: &[Gap]) -> [(Wait, Time); 8] {
+    fn waits(&self, no: SensorNo, can_judge_to: Time, gaps: &[Gap]) -> [(Wait, Time); 7] {
         let (stay, reach) = (self.latest_stay(self.name_of(no)), self.pending.reach(no));
         let across = self.pending.reach_across_moves(no);
         let newest_in_gap = gaps.iter().map(|&gap| self.reach_of_gap(gap, reach)).max().unwrap_or(-1);
@@ -175,15 +175,13 @@ impl<L: Log> Depot<L> {
         // No earlier depot's answer can make one count that is dated after its sensor was retired.
         let checked_to = |came: Time| came.saturating_add(across).min(retired_at.unwrap_or(Time::MAX).max(came));
         let has_left = stay.is_some_and(|it| it.left.is_some());
-        // A stay that has ended checks its own first readings, which would otherwise go to the next owner.
-        let ended = self.unreleased_stay(no).filter(|_| across > 0).and_then(|(_, stay)| {
+        // A stay that has ended checks the readings that came to it, which would otherwise go to the next owner.
+        let ended = self.unreleased_stay(no).and_then(|(_, stay)| {
             let (came, left) = stay.came.zip(stay.left.as_ref()).filter(|_| !stay.earlier.is_empty())?;
-            Some([came, came.saturating_add(across).min(left.moved_at)].map(|it| it.min(can_judge_to)))
+            Some(came.saturating_add(across).min(left.moved_at).min(can_judge_to))
         });
-        let [before_own, own] = ended.unwrap_or([-1; 2]);
         [
-            (if has_left { Wait::MovedAway } else { Wait::MovedHere }, before_own),
-            (Wait::MovedHere, own),
+            (Wait::MovedHere, ended.unwrap_or(-1)),
             (Wait::MovedAway, if has_left { can_judge_to } else { -1 }),
             (Wait::MovedHere, stay.and_then(|it| it.came).map_or(-1, checked_to).min(can_judge_to)),
             (Wait::Hole, newest_in_gap.min(can_judge_to)),

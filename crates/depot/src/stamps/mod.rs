@@ -107,7 +107,8 @@ impl<L: Log> Depot<L> {
         let mut whole = Receipt::default();
         loop {
             let from = whole.rest_from.unwrap_or(0);
-            let offer = Offer { items: &items[from..], numbers: &[], stamps: stamps.get(from..).unwrap_or_default() };
+            let (fleet, stamps) = (self.numbering.layout.fleet, stamps.get(from..).unwrap_or_default());
+            let offer = Offer { items: &items[from..], numbers: &[], accepted_as: &[], fleet, stamps };
             let (mut draft, part) = self.judge_batch(now, origin, offer, too_wide != TooWide::Rejected)?;
             // A request that is refused must leave no trace.
             if draft.stamps.iter().all(|it| Some(it.id) != new_key) && part.accepted + part.duplicate + part.pending > 0

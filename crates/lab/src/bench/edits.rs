@@ -199,6 +199,7 @@ async fn correct(admin: &Admin, checked: &check::fleet::Fleet, mut fleet: Fleet)
             }
         };
         checked.note_version(version, moved_at);
+        checked.note_time(admin.time_of_fleet(version).await);
     }
 }
 
@@ -268,6 +269,22 @@ impl Admin {
 
     async fn send(&self, change: Change, method: Method, path: &str, body: Option<&Value>, root: usize) -> Option<Ms> {
         self.request(change, method, path, body, root).await.map(|(answered, _)| answered)
+    }
+
+    /// When a version of the fleet was applied. It asks one root after another, until one's audit log has that.
+    async fn time_of_fleet(&self, version: u64) -> Ms {
+        let words = format!(r#"applied a fleet: {{"version":{version},"#);
+        let is_it = |entry: &&Value| entry["what"].as_str().is_some_and(|what| what.starts_with(&words));
+        for root in self.watcher.roots.iter().cycle() {
+            let text = root.get("/api/v1/audit").await.unwrap_or_default();
+            let entries: Vec<Value> = serde_json::from_str(&text).unwrap_or_default();
+            // They are newest first, and a request that was made again has an entry too.
+            if let Some(time) = entries.iter().rfind(is_it).and_then(|entry| entry["time"].as_i64()) {
+                return time;
+            }
+            tokio::time::sleep(Duration::from_millis(300)).await;
+        }
+        unreachable!("a network has a root")
     }
 
     /// Tries one root after another, and returns when one confirmed. A refusal is a violation.

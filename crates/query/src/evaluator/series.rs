@@ -81,6 +81,8 @@ pub(super) struct Changed {
     pub held_after: Option<Time>,
     /// The times that are to be restated, whether or not they have changed.
     pub rechecks: Vec<Range<Time>>,
+    /// It has a [`Record::Backdated`], so the run in progress is not open in the list.
+    pub is_backdated: bool,
 }
 
 impl LateNews {
@@ -90,6 +92,8 @@ impl LateNews {
         for record in records {
             if let &Record::Recheck { sensor, from, to } = record {
                 self.0.entry(relabels.stay(&sensor)[0]).or_default().rechecks.push(from..to.saturating_add(1));
+            } else if let Record::Backdated(sensor) = record {
+                self.0.entry(relabels.stay(sensor)[0]).or_default().is_backdated = true;
             }
             let &Record::Late { reading, before, after } = record else { continue };
             let changed = self.0.entry(relabels.stay(&reading.sensor)[0]).or_default();

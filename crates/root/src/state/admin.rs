@@ -214,10 +214,12 @@ impl State {
     /// Lets what is added next leave out the sensors that can have no more readings.
     fn retirements_heard(&self) -> Vec<Coverage> {
         let cursors = (0..).zip(self.depots.iter().map(|depot| depot.reported.cursor));
+        // A log may have heard of a change where it then ended, and yet take readings that are dated up to that change.
+        let changed_at = |fleet| if self.is_as_release_0_6() { Time::MIN } else { self.timeline.time_of(fleet) };
         let all = cursors.map(|(depot, cursor)| Coverage {
             depot,
             fleet: cursor.fleet,
-            newest: cursor.newest.max(cursor.time),
+            newest: cursor.newest.max(cursor.time).max(changed_at(cursor.fleet)),
         });
         let has_retired =
             |id| self.index.outline(id).head.working_sensors < self.catalog.depots[id as usize].sensors.len();

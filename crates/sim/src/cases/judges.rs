@@ -64,7 +64,15 @@ fn a_copy_that_a_hub_in_reach_may_read_from_another_excuses_no_hole() {
 /// What the oracle says if the depot answers so to one reading, and logs nothing.
 fn answered(world: &World, reading: Reading, receipt: Receipt) -> String {
     let (entry, clock) = (&world.oracle.roster.depots[0], EPOCH + world.now);
-    let exchange = Exchange { batch: &[reading], receipt: &receipt, lines: &[], entry, clock, at: world.now };
+    let exchange = Exchange {
+        batch: &[reading],
+        receipt: &receipt,
+        lines: &[],
+        newest_number: &|_| None,
+        entry,
+        clock,
+        at: world.now,
+    };
     complaint(exchange.check(&world.oracle.ledger, &mut Default::default()))
 }
 

@@ -57,6 +57,7 @@ mod moves;
 mod old_labels;
 mod old_states;
 mod on_site;
+mod on_time_or_late;
 mod one_list;
 mod overloads;
 mod passing_errors;

@@ -623,6 +623,50 @@ fn readings_that_are_passed_on_keep_the_labels_of_their_time() {
 }
 
 #[test]
+fn readings_from_after_an_undone_move_count_for_the_owner_of_their_time() {
+    let mut world = with_an_image(None, true);
+    let [there, back] = [0, 1].map(|depot| world.oracle.roster.depots[depot].sensors.len());
+    let moves =
+        [Action::MoveSensor { depot: 1, sensor: 0, to: 0 }, Action::MoveSensor { depot: 0, sensor: there, to: 1 }];
+    play(&mut world, &[(CUT, 0), (moves[0], 5000), (moves[1], 5000)]);
+    read(&mut world, 0, COLD, 5000);
+    play(&mut world, &[(Action::Relabel { depot: 1, sensor: back }, 5000), (MEND, 60_000)]);
+    come_to_rest(&mut world).unwrap();
+    let numbers = Vec::from_iter(world.oracle.truths[1].facts.iter().map(|it| usize::from(it.logged.reading.sensor)));
+    assert_eq!(numbers, [0, back]);
+}
+
+/// The first sensor leaves its depot, which is cut off, and uploads a reading of that time to the first depot. That is pending when
+/// `meanwhile` is done to it there. Returns the depot and the number that it counts under, and those that it was first given.
+fn after_a_pending_upload(meanwhile: impl Fn(usize) -> Vec<Action>) -> [(usize, usize); 2] {
+    let mut world = hushed(Plan { true_clocks: true, ..calm(1, 3) });
+    let (time, first) = (EPOCH + world.now, world.oracle.roster.depots[0].sensors.len());
+    play(&mut world, &[(CUT, 5000), (Action::MoveSensor { depot: 1, sensor: 0, to: 0 }, 10_000)]);
+    world.send(0, &[Reading { sensor: first as u16, time, value: WARM }]).unwrap();
+    meanwhile(first).into_iter().for_each(|action| play(&mut world, &[(action, 10_000)]));
+    play(&mut world, &[(MEND, 60_000)]);
+    come_to_rest(&mut world).unwrap();
+    let (depot, truth) = world.oracle.truths.iter().enumerate().find(|it| !it.1.facts.is_empty()).unwrap();
+    [(depot, truth.facts[0].logged.reading.sensor.into()), (0, first)]
+}
+
+#[test]
+fn a_pending_upload_keeps_its_labels_though_its_sensor_changes_hands_meanwhile() {
+    let stories: [fn(usize) -> Vec<Action>; 4] = [
+        |sensor| vec![Action::MoveSensor { depot: 0, sensor, to: 2 }],
+        |sensor| vec![Action::MoveSensor { depot: 0, sensor, to: 1 }],
+        |sensor| {
+            vec![Action::MoveSensor { depot: 0, sensor, to: 2 }, Action::MoveSensor { depot: 2, sensor: 2, to: 0 }]
+        },
+        |sensor| vec![Action::RetireSensor { depot: 0, sensor }, Action::BringBackSensor { depot: 0, sensor }],
+    ];
+    for (no, story) in stories.into_iter().enumerate() {
+        let [counted, given] = after_a_pending_upload(story);
+        assert_eq!(counted, given, "story {no}");
+    }
+}
+
+#[test]
 fn log_that_is_ahead_keeps_its_labels_after_a_restore_and_a_lost_disk() {
     let mut world = with_an_image(None, false);
     let boot = |error| (Action::Reboot { depot: 1, error }, 20_000);

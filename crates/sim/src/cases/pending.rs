@@ -108,12 +108,12 @@ fn readings_are_passed_on_while_the_budget_has_nothing_to_spare() {
 }
 
 #[test]
-fn they_follow_their_sensor_to_a_third_depot_and_end_though_they_have_counted_at_the_first() {
+fn they_stay_when_their_sensor_moves_to_a_third_depot_and_end_though_they_have_counted_at_the_first() {
     let (mut world, _) = waiting();
     move_truck(&mut world, (1, 2), 30_000);
-    assert_eq!(tallies(&world)[1..], [(0, 0), (0, 10)]);
+    assert_eq!(tallies(&world)[1..], [(0, 10), (0, 0)]);
     after(&mut world, Action::Mend { node: OLD }, 30_000);
-    assert_eq!(at_rest(&mut world), [(4, 0), (0, 0), (6, 0)]);
+    assert_eq!(at_rest(&mut world), [(4, 0), (6, 0), (0, 0)]);
 }
 
 /// Each of two depots hears that the other has taken them, one of them late.

@@ -189,8 +189,8 @@ fn an_old_images_part_of_a_run_stays_listed_when_it_is_joined_to_a_cut_one() {
     play(&mut world, &[(MEND, 40_000)]);
     assert_eq!(Vec::from_iter(listed(&world, start).iter().map(|it| it.0)), [0, 30]);
     read(&mut world, 0, WARM, 5000);
-    world.send(1, &[Reading { sensor: 0, time: start + 45_500, value: WARM }]).unwrap();
-    assert_eq!(listed_at_rest(&mut world, start), [(0, Some(45))]);
+    world.send(1, &[Reading { sensor: 0, time: start + 45_500, value: WARM + 1000 }]).unwrap();
+    assert_eq!(listed_at_rest(&mut world, start), [(0, Some(52))]);
 }
 
 /// After a live reading, a backlog of 600 s with two runs has paused in the first. Returns its start.

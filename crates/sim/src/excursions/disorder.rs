@@ -104,8 +104,12 @@ impl Runs<'_> {
             == Some(true)
     }
 
+    /// A label that was changed and changed back has cut the run, though nothing was read meanwhile.
     fn is_alike(&self, a: Reading, b: Reading) -> bool {
-        a.sensor == b.sensor || self.rule.condition.reads_alike(&self.sensor(a).labels, &self.sensor(b).labels)
+        let (own, between) =
+            (self.sensor(a), usize::from(a.sensor.min(b.sensor))..=usize::from(a.sensor.max(b.sensor)));
+        let mut numbers = self.sensors[between].iter().filter(|it| it.id == own.id);
+        a.sensor == b.sensor || numbers.all(|it| self.rule.condition.reads_alike(&own.labels, &it.labels))
     }
 
     /// The runs of some readings that are in order of time, as ranges of them. "A relabel cuts a run only if the rule reads the changed label."

@@ -140,9 +140,10 @@ impl Ruling {
                     let facts = all.iter().copied().filter(|it| is_under_it(it.1)).collect();
                     let since = if is_promised { self.since.max(over_at[&stay.first_number]) } else { Some(Time::MAX) };
                     let ended_at = trail.end.map(|end| end.surely_at());
-                    // An old image's readings were logged under a number whose retirement another disk had shown.
+                    // An old image's readings from after it were logged under a number whose retirement another disk had shown.
                     let is_resumed = |Fact { logged, .. }: &Fact| {
-                        let retired_in = entry.sensors[usize::from(logged.reading.sensor)].retired_in;
+                        let sensor = &entry.sensors[usize::from(logged.reading.sensor)];
+                        let retired_in = sensor.retired_in.filter(|_| sensor.retired_at < Some(logged.reading.time));
                         let shown = retired_in.and_then(|it| truth.reports().iter().find(|own| own.cursor.fleet >= it));
                         shown.is_some_and(|it| it.cursor.time < logged.logged_at)
                     };

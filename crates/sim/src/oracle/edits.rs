@@ -77,6 +77,7 @@ impl Oracle {
             }
             Edit::Fleet(mut roster) => {
                 roster.commit(version);
+                roster.date_retirements(time);
                 let has_moves = roster.fleet() != self.roster.fleet() && roster.note_moves(version, moved_at);
                 ensure!(!has_moves || moved_at >= Some(time), "moved_at is wrong: {moved_at:?}, and asked at {time}");
                 self.truths.resize_with(roster.depots.len(), DepotTruth::uncovered);
@@ -128,7 +129,8 @@ impl Oracle {
         let known = heard.last().map_or(0, |it| it.0);
         let mut retirements = self.roster.depots[depot].sensors.iter().filter_map(|it| it.retired_in);
         if retirements.any(|version| known < version && version <= cursor.fleet) {
-            heard.push((cursor.fleet, cursor.newest.max(cursor.time)));
+            let changed_at = self.made.iter().find(|it| it.version == cursor.fleet).map_or(-1, |it| it.time);
+            heard.push((cursor.fleet, cursor.newest.max(cursor.time).max(changed_at)));
         }
     }
 

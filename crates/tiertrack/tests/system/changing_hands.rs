@@ -1,4 +1,4 @@
-//! Sensors that pass from customer to customer. The fraction of each value says whose labels it was logged under.
+//! Sensors that pass from customer to customer. The fraction of each value says whose it is.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -192,13 +192,19 @@ fn hand_round(seed: u64) {
     let (mut rng, mut owners) = (fastrand::Rng::with_seed(seed), [0, 1, 2, 0, 1]);
     let mut warehouse = Warehouse::open(&owners);
     let ([uplink], mut served, mut logged_at) = (warehouse.network.relay("d1", ["h1"]), BTreeSet::new(), 0);
-    let (began, mut values) = (now(), Vec::new());
+    let (began, mut values, first_owners, mut lasts) = (now(), Vec::new(), owners, [None; 5]);
+    // Late readings come too: two from the time of each sensor's first owner, and one from that of its last reading.
     let mut read = |warehouse: &Warehouse, rng: &mut fastrand::Rng, owners: [usize; 5]| {
         let sent = owners.into_iter().enumerate().map(|(sensor, owner)| {
-            let (present, late) = (now(), rng.i64(10_000..600_000));
-            let mut value = || f64::from(rng.i32(4..30)) + CUSTOMERS[owner].1;
-            let readings = [late + 6000, late, 0].map(|ago| (present - ago, value()));
-            values.extend(readings.map(|it| (sensor, owner, it.1)));
+            let (present, late, first) = (now(), began - rng.i64(10_000..600_000), first_owners[sensor]);
+            let before_last = lasts[sensor].replace((present - 1, owner));
+            let mut read = |(time, owner): (i64, usize)| {
+                let value = f64::from(rng.i32(4..30)) + CUSTOMERS[owner].1;
+                values.push((sensor, owner, value));
+                (time, value)
+            };
+            let times = [(late - 6000, first), (late, first), (present, owner)].into_iter().chain(before_last);
+            let readings = Vec::from_iter(times.map(&mut read));
             warehouse.send(sensor, &readings)
         });
         sent.max().unwrap()
@@ -349,10 +355,10 @@ fn a_token_does_not_see_the_former_owners_last_value_through_previous() {
     let warehouse = Warehouse::open(&[0, 0, 1, 2]);
     let query = json!({"sql": "SELECT customer, max(previous) FROM latest GROUP BY customer", "within": 0});
     warehouse.network.api("r1").put("/api/v1/queries/before", &query).unwrap();
-    let time = now();
-    warehouse.send(0, &[(time - 2000, 7.125)]);
+    warehouse.send(0, &[(now() - 2000, 7.125)]);
     warehouse.hand_over(&[1, 0, 1, 2]);
     warehouse.await_heard(&[1, 0, 1, 2]);
+    let time = now();
     let logged_at = warehouse.send(0, &[(time, 5.375)]);
     warehouse.network.await_value("before", logged_at);
     assert!(!owners_in(&warehouse.get("r1", 1, "answers")).contains(&0), "it is shown the former owner's");

@@ -1,6 +1,7 @@
-//! `report` judges each reading by the limits and owner that it was logged under.
+//! `report` judges each reading by the limits and owner of its own time.
 
 use std::fs;
+use std::ops::Range;
 
 use serde_json::json;
 
@@ -12,9 +13,10 @@ const MINUTE: i64 = 60_000;
 const SENSORS: &str =
     "sensor,depot,kind,customer,max_c\nt1,d1,temperature,acme,8\nt2,d2,temperature,acme,8\nt3,d3,door,,\n";
 
-/// Three hours at 10 degrees.
-fn log_warm(network: &Network, start: i64) -> i64 {
-    let batch = (0..36).map(|step| json!({"sensor": "t1", "time": start + step * 5 * MINUTE, "value": 10})).collect();
+/// Some of 36 readings of 10 degrees that are this far apart, and of a cool one that follows them.
+fn log_warm(network: &Network, (start, apart): (i64, i64), steps: Range<i64>) -> i64 {
+    let reading = |step| json!({"sensor": "t1", "time": start + step * apart, "value": if step < 36 { 10 } else { 4 }});
+    let batch = steps.map(reading).collect();
     network.api("d1").post("/api/v1/readings", &batch).unwrap()["logged_at"].as_i64().unwrap()
 }
 
@@ -25,10 +27,11 @@ fn a_relabel_changes_neither_the_limits_nor_the_owner_of_earlier_readings() {
         fs::write(folder.join("sensors.csv"), SENSORS).unwrap();
     };
     let (network, start) = (Network::start_with(fleet, &QUICK), now() - 360 * MINUTE);
-    log_warm(&network, start);
+    log_warm(&network, (start, 5 * MINUTE), 0..18);
     let sensors = SENSORS.replace("t1,d1,temperature,acme,8", "t1,d1,temperature,bulk,15");
     await_fleet(&network, "d1", applied(&network, DEPOTS, &sensors));
-    await_past(&network, "d1", "archived_to", log_warm(&network, start + 180 * MINUTE));
+    log_warm(&network, (start, 5 * MINUTE), 18..37);
+    await_past(&network, "d1", "archived_to", log_warm(&network, (now(), 1), 0..36) + 36);
     let folder = network.folder().network().unwrap().unwrap().archive.unwrap().replace("file://", "") + "/fleet";
     let changes = || Vec::from_iter(fs::read_dir(&folder).into_iter().flatten().map(|file| file.unwrap().path()));
     until("both versions of the fleet are archived", || {

@@ -61,7 +61,7 @@ impl Track {
     ) -> io::Result<()> {
         let now = series.logged_by;
         self.wait_until(monitor, now - 1, events);
-        if changed.rechecks.is_empty() && self.take_into_run(monitor, changed, now, events) {
+        if changed.rechecks.is_empty() && !changed.is_backdated && self.take_into_run(monitor, changed, now, events) {
             return Ok(());
         }
         let restated = match monitor.terms.since < Some(now) {

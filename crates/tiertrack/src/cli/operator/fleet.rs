@@ -162,6 +162,9 @@ fn report(made: &FleetDiff, planned: FleetDiff) {
     if !made.depots_retired.is_empty() {
         println!("windows that lack a retired depot's data name it under `lacks` in the answers");
     }
+    if !made.sensors_relabelled.is_empty() || !made.depots_relabelled.is_empty() {
+        println!("readings that are dated before now keep the old labels, even if they are sent or imported later");
+    }
     if let Some(time) = made.moved_at {
         println!("moved_at is {time} ({}); later readings count at the new depots", crate::utc::rfc3339(time));
     }

@@ -205,10 +205,21 @@ fn neighbours_and_runs_go_on_through_a_relabel_and_latest_waits_for_a_newer_read
     await_fleet(&network, "d1", version);
     assert_eq!(network.await_value("total", log(&network, "d1", &[("t1", noon + 20 * MINUTE, 9.0)])), Some(0.0));
     let logged_at = log(&network, "d1", &[("t1", noon + 50 * MINUTE, 10.0), ("t1", noon + 55 * MINUTE, 3.0)]);
-    assert_eq!(network.await_value("total", logged_at), Some(3.0));
+    assert_eq!(network.await_value("total", logged_at), Some(0.0), "they are newer, but have the old labels");
     assert_eq!(settled(&network, "warm_seconds", noon, logged_at), Some(2400.0));
-    let listed = network.api("r1").get("/api/v1/excursions").unwrap();
-    assert_eq!(spans(list(&listed["excursions"])), json!([[noon + 10 * MINUTE, noon + 55 * MINUTE, false]]));
+
+    let after = now();
+    let before = after - 70 * MINUTE;
+    let logged_at = log(&network, "d1", &[("t1", before, 9.0), ("t1", after, 10.0), ("t1", after + 1, 3.0)]);
+    assert_eq!(network.await_value("total", logged_at), Some(3.0));
+    let warm_seconds = eventually("the present hour is covered", || {
+        let answers = network.api("r1").get("/api/v1/answers?query=warm_seconds").ok()?;
+        let row = list(&answers["answers"][0]["rows"]).iter().find(|it| it["window"] == after / HOUR * HOUR)?;
+        (row["covered_to"].as_i64()? >= logged_at).then(|| row["value"].as_f64())
+    });
+    assert_eq!(warm_seconds, Some(4200.0));
+    let runs = json!([[before, after + 1, false], [noon + 10 * MINUTE, noon + 55 * MINUTE, false]]);
+    assert_eq!(spans(&excursions(&network, logged_at, "")), runs);
 }
 
 /// A reading a minute, in batches of a day. It is warm for the first hour of each day. Only the depots `excused` may be stale meanwhile.
