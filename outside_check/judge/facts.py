@@ -28,6 +28,7 @@ class Change(NamedTuple):
     depot: str
     labels: dict[str, str]
     asked_at: int
+    confirmed_at: int
     moved_at: int | None
 
 
@@ -72,8 +73,8 @@ class Facts:
             (row,) = call.body["sensors"]
             labels = dict(zip(call.body["sensor_labels"], row["labels"], strict=True))
             first_try = min(other.sent for other in record.calls if other.body == call.body)
-            change = Change(call.reply["version"], row["depot"], labels, first_try, call.reply.get("moved_at"))
-            self.changes[row["name"]] = change
+            version, moved_at = call.reply["version"], call.reply.get("moved_at")
+            self.changes[row["name"]] = Change(version, row["depot"], labels, first_try, call.received, moved_at)
         self.moves = {name: change for name, change in self.changes.items() if change.depot != SENSORS[name].depot}
         self._editions = {
             call.reply["id"]: query

@@ -98,10 +98,24 @@ def _is_named_lost(facts: Facts, reading: Reading, receipt: Receipt) -> bool:
     return any(millis(first) <= receipt.call.reply["through"] <= millis(last) for first, last in stretches)
 
 
+def _has_own_labels(facts: Facts, reading: Counted, fleet: int) -> bool:
+    """It has its receipt's fleet, unless it is from before a relabel in that, or before one under the old labels."""
+    change = facts.changes.get(reading.sensor)
+    if not change or reading.sensor in facts.moves or fleet < change.version:
+        return reading.fleet == fleet
+    earlier = (it for it in facts.stays[reading.sensor, reading.depot] if it.logged_at < reading.logged_at)
+    old_to = max((it.time for it in earlier if it.fleet < change.version), default=0)
+    is_old, is_new = reading.fleet < change.version, reading.fleet == fleet
+    if reading.time < max(change.asked_at, old_to):
+        return is_old
+    return is_new or (is_old and reading.time <= change.confirmed_at)
+
+
 def _judge_placing(facts: Facts, receipt: Receipt, counted: list[Counted], verdict: Verdict) -> None:
     node, reply = receipt.call.node, receipt.call.reply
     added = [reading for reading in counted if reading.logged_at == reply["logged_at"]]
-    verdict.check(Promise.LABELS, all(reading.fleet == reply["fleet"] for reading in added), node, reply, added)
+    mislabelled = [reading for reading in added if not _has_own_labels(facts, reading, reply["fleet"])]
+    verdict.check(Promise.LABELS, not mislabelled, node, reply, mislabelled)
     if not receipt.may_count_later:
         late = [reading for reading in counted if reading.logged_at > reply["through"]]
         unaccounted = len(receipt.taken) - len(counted)

@@ -15,7 +15,7 @@ class Promise(Enum):
     NOT_REFUSED = "A good reading is rejected only because its sensor has moved, and a request is refused only with 503"
     RECEIPT = "A receipt accounts for its whole batch, which counts by its `through`"
     LOGGED_AT = "`logged_at` lies between the request and its reply"
-    LABELS = "A reading keeps the fleet that its receipt names"
+    LABELS = "A reading has the labels of its own time, as far as its depot had heard of them"
     MOVE = "A reading that is dated after `moved_at` counts only at the new depot"
     LOG = "A depot's log has just the readings that count there"
 
