@@ -204,6 +204,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A change of fleet is worked out once](a-change-is-worked-out-once.md)
 - [Founding a national fleet](founding-a-national-fleet.md)
 - [Large heaps come from mimalloc, and the catalog stays in the snapshot](large-heaps.md)
+- [A supervisor for every daemon](a-supervisor-for-every-daemon.md)
 - [The work of one step](the-work-of-one-step.md)
 - [Where the time goes in the national fleet](where-the-time-goes.md)
 

@@ -18,6 +18,7 @@ pub mod heap;
 pub mod http;
 mod json_batch;
 pub mod link;
+mod log_lines;
 pub mod node;
 pub mod pki;
 mod predecessor;

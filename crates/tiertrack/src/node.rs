@@ -49,7 +49,7 @@ pub fn init_logging() {
     let levels = chosen
         .unwrap_or_else(|| Targets::new().with_default(LevelFilter::INFO).with_target("openraft", LevelFilter::ERROR));
     // A full disk under the log file must not take the node down with it.
-    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let lines = tracing_subscriber::fmt::layer().with_writer(|| &crate::log_lines::LOG).log_internal_errors(false);
     tracing_subscriber::registry().with(lines).with(levels).init();
 }
 

@@ -4,7 +4,8 @@
 //! | "tiertrack history 1\n" | a block, in postcard | its CRC-32: 4 bytes | the next block | …
 //! ```
 //!
-//! It only grows. If the node is given a history that does not begin with the file's, the file is set aside whole.
+//! It only grows. If the node is given a history that does not begin with the file's, the file is set aside whole. So is a
+//! copy of one that is damaged, before it is mended.
 
 use std::fs::{self, File};
 use std::io;
@@ -17,6 +18,7 @@ use tiertrack_protocol::history::{Block, Head, History, head_of};
 use crate::files::{self, Readers};
 
 const HEADING: &[u8] = b"tiertrack history 1\n";
+pub(super) const AT_STAKE: &str = "restored roots cannot get the latest changes here";
 const RETRY: Duration = Duration::from_secs(5);
 
 pub(super) struct HistoryFile {
@@ -25,6 +27,8 @@ pub(super) struct HistoryFile {
     head: Head,
     last: Option<Block>,
     length: u64,
+    /// It has more than those, which could not be read.
+    is_damaged: bool,
     /// When a history of so many blocks could not be written.
     failed: Option<(Instant, usize)>,
 }
@@ -35,10 +39,10 @@ impl HistoryFile {
     }
 
     /// Also returns what it has, up to any damage. The rest comes back from the roots.
-    pub fn open(tls: &Path) -> (HistoryFile, History) {
+    pub fn open(tls: &Path) -> io::Result<(HistoryFile, History)> {
         let path = HistoryFile::path_in(tls);
         let mut history = History::default();
-        let bytes = crate::unreadable::read(&path).unwrap_or_default();
+        let bytes = super::kept_file::read(&path)?.unwrap_or_default();
         let mut rest = bytes.strip_prefix(HEADING).unwrap_or_default();
         while let Some((block, after)) = take_block(rest, history.blocks().last())
             && history.push(block)
@@ -46,7 +50,9 @@ impl HistoryFile {
             rest = after;
         }
         let (head, last) = (history.head(), history.blocks().last().cloned());
-        (HistoryFile { path, head, last, length: (bytes.len() - rest.len()) as u64, failed: None }, history)
+        let (length, is_damaged) =
+            ((bytes.len() - rest.len()) as u64, !rest.is_empty() || !bytes.is_empty() && !bytes.starts_with(HEADING));
+        Ok((HistoryFile { path, head, last, length, is_damaged, failed: None }, history))
     }
 
     /// Returns once it is on disk, or could not be written. It costs next to nothing if there is no news.
@@ -58,13 +64,17 @@ impl HistoryFile {
             return false;
         }
         let outcome = self.write(blocks).inspect_err(|error| {
-            tracing::error!(%error, "cannot write {}, so restored roots cannot get the latest changes here", self.path.display());
+            tracing::error!(%error, "cannot write {}, so {AT_STAKE}", self.path.display());
         });
         self.failed = outcome.is_err().then(|| (Instant::now(), blocks.len()));
         outcome.is_ok()
     }
 
-    fn write(&mut self, blocks: &[Block]) -> io::Result<()> {
+    pub fn write(&mut self, blocks: &[Block]) -> io::Result<()> {
+        if let Some(bytes) = self.is_damaged.then(|| super::kept_file::read(&self.path)).transpose()?.flatten() {
+            files::replace(&self.path.with_extension("damaged"), bytes, Readers::Owner)?;
+        }
+        self.is_damaged = false;
         let carries_on = blocks.get(..self.head.blocks).is_some_and(|start| head_of(start) == self.head);
         let file = File::options().write(true).open(&self.path).ok();
         let is_there = |file: &File| file.metadata().is_ok_and(|it| it.len() >= self.length);
@@ -145,33 +155,46 @@ mod tests {
     #[test]
     fn a_file_that_is_cut_or_damaged_anywhere_gives_a_start_of_the_history_and_is_mended() {
         let (tls, history) = (tempfile::tempdir().unwrap(), revoking(&[1, 2, 3]));
-        let (mut file, path) = (HistoryFile::open(tls.path()).0, HistoryFile::path_in(tls.path()));
+        let (mut file, path) = (HistoryFile::open(tls.path()).unwrap().0, HistoryFile::path_in(tls.path()));
         (1..=3).for_each(|count| assert!(file.save(&history.blocks()[..count])));
         let whole = fs::read(&path).unwrap();
         for at in 0..whole.len() {
             let flipped = [&whole[..at], &[whole[at] ^ 1], &whole[at + 1..]].concat();
             for bytes in [&whole[..at], &flipped] {
                 fs::write(&path, bytes).unwrap();
-                let (mut file, start) = HistoryFile::open(tls.path());
+                let (mut file, start) = HistoryFile::open(tls.path()).unwrap();
                 assert!(history.blocks().starts_with(start.blocks()) && start != history, "at {at}");
                 assert!(file.save(history.blocks()));
-                assert_eq!(HistoryFile::open(tls.path()).1, history);
+                assert_eq!(HistoryFile::open(tls.path()).unwrap().1, history);
             }
         }
     }
 
     #[test]
+    fn a_file_that_cannot_be_read_is_not_taken_for_empty_and_a_damaged_one_is_kept() {
+        let tls = tempfile::tempdir().unwrap();
+        let path = HistoryFile::path_in(tls.path());
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        assert!(HistoryFile::open(tls.path()).is_err());
+        fs::remove_file(&path).unwrap();
+        let damaged = [b"T", &HEADING[1..], &encode(revoking(&[1, 2]).blocks(), 0)].concat();
+        fs::write(&path, &damaged).unwrap();
+        assert!(HistoryFile::open(tls.path()).unwrap().0.save(revoking(&[1]).blocks()));
+        assert_eq!(fs::read(path.with_extension("damaged")).unwrap(), damaged);
+    }
+
+    #[test]
     fn a_history_that_is_replaced_is_set_aside_and_one_that_is_deleted_is_written_again() {
         let tls = tempfile::tempdir().unwrap();
-        let mut file = HistoryFile::open(tls.path()).0;
+        let mut file = HistoryFile::open(tls.path()).unwrap().0;
         for serials in [&[1, 2][..], &[1, 3]] {
             file.save(revoking(serials).blocks());
         }
         fs::remove_file(HistoryFile::path_in(tls.path())).unwrap();
         file.save(revoking(&[1, 3, 4]).blocks());
-        assert_eq!(HistoryFile::open(tls.path()).1, revoking(&[1, 3, 4]));
+        assert_eq!(HistoryFile::open(tls.path()).unwrap().1, revoking(&[1, 3, 4]));
         let aside = tls.path().join(format!("history.{:016x}.old", revoking(&[1, 2]).head().last));
         fs::rename(aside, HistoryFile::path_in(tls.path())).unwrap();
-        assert_eq!(HistoryFile::open(tls.path()).1, revoking(&[1, 2]));
+        assert_eq!(HistoryFile::open(tls.path()).unwrap().1, revoking(&[1, 2]));
     }
 }

@@ -4,9 +4,11 @@ pub mod depot;
 pub(crate) mod excursions;
 mod history_file;
 pub mod hub;
+mod kept_file;
 mod page;
 pub mod root;
 mod sensors;
+mod supervisor;
 
 /// The earlier release's program, if a package has replaced it. `packaging/debian/preinst` keeps it there.
 pub fn kept_program() -> Option<std::path::PathBuf> {

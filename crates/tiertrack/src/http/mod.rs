@@ -51,10 +51,10 @@ pub fn operations(registry: Registry, is_ready: impl Fn() -> bool + Clone + Send
         .route("/metrics", get(metrics))
 }
 
-/// Makes `/-/ready` fail, and say why, while a file in the node's `--tls` folder is damaged. A depot still takes readings.
-pub fn unready_if_damaged(routes: Router, identity: crate::pki::Identity) -> Router {
+/// Makes `/-/ready` fail, and say why, while there is some `trouble`.
+pub fn unready_for(routes: Router, trouble: impl Fn() -> Option<String> + Clone + Send + Sync + 'static) -> Router {
     routes.layer(map_request(move |request: Request| {
-        let damage = (request.uri().path() == "/-/ready").then(|| identity.damage()).flatten();
-        future::ready(damage.map_or(Ok(request), |damage| Err(ApiError::unavailable(damage))))
+        let trouble = (request.uri().path() == "/-/ready").then(&trouble).flatten();
+        future::ready(trouble.map_or(Ok(request), |why| Err(ApiError::unavailable(why))))
     }))
 }

@@ -30,6 +30,7 @@ mod fleet_changes;
 mod hostile_clients;
 mod http;
 mod hub_copies;
+mod hung_disks;
 mod importing;
 mod intruders;
 mod joining;

@@ -41,6 +41,7 @@ use self::folder::Folder;
 use self::metrics::Metrics;
 use self::mqtt::{Broker, DeadLetters};
 use self::task::DepotTask;
+use super::supervisor::{self, Supervisor};
 use crate::enrolment::vouching::Vouchers;
 use crate::enrolment::{self, Ask, renewal};
 use crate::http::{self, Server};
@@ -73,8 +74,15 @@ pub struct Args {
     siren: siren::Args,
 }
 
-pub fn run(Args { node, hubs, retention, believe_unsigned_to, mqtt, siren }: Args) -> anyhow::Result<()> {
+pub fn run(args: Args) -> anyhow::Result<()> {
     crate::heap::keep_small(4);
+    supervisor::run(|supervisor| serve(args, supervisor))
+}
+
+fn serve(
+    Args { node, hubs, retention, believe_unsigned_to, mqtt, siren }: Args,
+    supervisor: &Supervisor,
+) -> anyhow::Result<()> {
     if earlier::run_until_upgraded(&node, &hubs)? == earlier::Outcome::Stopped {
         return Ok(());
     }
@@ -116,29 +124,36 @@ pub fn run(Args { node, hubs, retention, believe_unsigned_to, mqtt, siren }: Arg
         let log_time = handle.log_clock();
         dialer.identity.set_network_time(move || Some(log_time()));
 
+        let in_front = supervisor.clone();
         let front = thread::Builder::new().name("front".into()).spawn(move || {
             node::block_on(async {
                 let server = Server::bind(&node.http)?;
                 tracing::info!("depot {} serves its API on {}", node.name, server.address());
                 let identity = dialer.identity.clone();
-                tokio::spawn(renew_own(dialer, hubs));
+                tokio::spawn(in_front.pulse("the thread of the API, MQTT and sirens").keep_beating());
+                tokio::spawn(in_front.duty("renewal", renew_own(dialer, hubs)));
                 let dead_letters = DeadLetters::new(&node.data);
                 let routes = api::router(handle.clone(), dead_letters.clone())
                     .merge(super::page::router(super::page::Host::Depot));
-                siren::start(siren, &handle, broker.as_ref())?;
+                siren::start(siren, &handle, broker.as_ref(), &in_front)?;
                 if let Some(broker) = broker {
-                    tokio::spawn(mqtt::subscribe(broker, handle.clone(), dead_letters, &node.data)?);
+                    tokio::spawn(
+                        in_front.duty("MQTT", mqtt::subscribe(broker, handle.clone(), dead_letters, &node.data)?),
+                    );
                 }
                 let operations = http::mark_as_depot(http::operations(registry, move || handle.is_working()));
-                server.serve(routes.merge(http::unready_if_damaged(operations, identity))).await;
+                server.serve(routes.merge(in_front.vouch_for(operations, identity))).await;
                 Ok(())
             })
         })?;
 
+        let pulse = supervisor.pulse("the depot's main loop");
         // Every write is synced before it is acknowledged, so there is nothing to finish before stopping.
         tokio::select! {
             () = stop => Ok(()),
-            () = task.run(links, vouchers) => match front.join() {
+            restart = supervisor.death() => Err(restart.into()),
+            () = pulse.clone().keep_beating() => Ok(()),
+            () = task.run(links, vouchers, pulse) => match front.join() {
                 Ok(outcome) => outcome,
                 Err(_) => bail!("the API's thread panicked"),
             },

@@ -21,6 +21,7 @@ use super::mqtt::Broker;
 use super::task::Handle;
 use crate::client::{builder_trusting, parse_url, system_authorities};
 use crate::daemon::excursions::ListedExcursion;
+use crate::daemon::supervisor::Supervisor;
 
 /// A receiver that has not answered in this time is tried again.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -49,7 +50,7 @@ fn parse_topic(text: &str) -> Result<String, &'static str> {
 /// It is empty until the depot knows.
 pub type State = watch::Receiver<Bytes>;
 
-pub fn start(args: Args, task: &Handle, broker: Option<&Arc<Broker>>) -> anyhow::Result<()> {
+pub fn start(args: Args, task: &Handle, broker: Option<&Arc<Broker>>, supervisor: &Supervisor) -> anyhow::Result<()> {
     let (sender, state) = watch::channel(Bytes::new());
     for url in args.alarm_webhook {
         let authorities = if url.scheme() == "https" { system_authorities() } else { rustls::RootCertStore::empty() };
@@ -58,21 +59,24 @@ pub fn start(args: Args, task: &Handle, broker: Option<&Arc<Broker>>) -> anyhow:
         let (client, name) = (client.build()?, url.origin().ascii_serialization());
         let overdue = Arc::<Mutex<_>>::default();
         let post = move |state| post_each(client.clone(), url.clone(), state, overdue.clone());
-        tokio::spawn(keep_telling(name, task.clone(), state.clone(), post));
+        tokio::spawn(supervisor.duty("a siren", keep_telling(name, task.clone(), state.clone(), post)));
     }
     if let Some((topic, broker)) = args.alarm_topic.zip(broker.cloned()) {
         let (name, clock) = (broker.address.clone(), task.log_clock());
         let publish = move |state| broker.clone().publish_each(topic.clone(), clock(), state);
-        tokio::spawn(keep_telling(name, task.clone(), state.clone(), publish));
+        tokio::spawn(supervisor.duty("a siren", keep_telling(name, task.clone(), state.clone(), publish)));
     }
-    tokio::spawn(follow(task.clone(), sender));
+    drop(state);
+    if !sender.is_closed() {
+        tokio::spawn(supervisor.duty("sirens", follow(task.clone(), sender)));
+    }
     Ok(())
 }
 
 async fn follow(task: Handle, sender: watch::Sender<Bytes>) {
     let mut listings = task.listings();
     listings.mark_changed();
-    while !sender.is_closed() && listings.changed().await.is_ok() {
+    while listings.changed().await.is_ok() {
         let Some(listing) = listings.borrow_and_update().clone() else { continue };
         let open = describe(&listing, |it| it.extent.end.is_none() && !it.is_explained);
         // A siren is hushed by this field.

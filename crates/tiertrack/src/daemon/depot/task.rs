@@ -34,6 +34,7 @@ use super::metrics::Metrics;
 use super::unreported::Unreported;
 use super::witness::Witness;
 use crate::clock;
+use crate::daemon::supervisor::Pulse;
 use crate::enrolment::vouching::Vouchers;
 use crate::link::Links;
 
@@ -140,7 +141,7 @@ impl DepotTask {
     }
 
     /// Runs until every handle is gone.
-    pub async fn run(mut self, mut links: Links, vouchers: Vouchers) {
+    pub async fn run(mut self, mut links: Links, vouchers: Vouchers, pulse: Pulse) {
         // Calls wait out the warm-up: a client would rather be answered a second late than refused.
         let mut warm_up = std::pin::pin!(tokio::time::sleep(self.depot.warm_up(clock::now()).to_std()));
         let mut scrub_rest = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
@@ -150,26 +151,40 @@ impl DepotTask {
             links.take_shunned().into_iter().for_each(|(hub, serial)| vouchers.ask_about(hub, serial));
             let warm = self.shown.warm.load(Relaxed);
             tokio::select! {
-                arrival = links.next() => links.apply(self.depot.step(clock::now(), arrival.event())),
+                arrival = links.next() => {
+                    pulse.enter("reporting, trimming or hearing a hub");
+                    links.apply(self.depot.step(clock::now(), arrival.event()));
+                }
                 () = &mut warm_up, if !warm => self.shown.warm.store(true, Relaxed),
-                () = &mut scrub_rest, if warm => scrub_rest.set(tokio::time::sleep(self.scrub())),
+                () = &mut scrub_rest, if warm => {
+                    pulse.enter("checking the log");
+                    scrub_rest.set(tokio::time::sleep(self.scrub()));
+                }
                 () = &mut list_rest => {
+                    pulse.enter("listing excursions");
                     self.save_token_clock();
                     list_rest.set(tokio::time::sleep(self.list_excursions()));
-                    links.apply(self.depot.step(clock::now(), tiertrack_protocol::Event::Tick));
+                    self.tick(&mut links, &pulse);
                 }
                 call = self.calls.recv(), if warm => {
                     let Some(call) = call else { return };
+                    pulse.enter("logging a batch or serving a request");
                     call(&mut self);
                     // A tick that is due comes before the next call. One that is not does no harm.
-                    links.apply(self.depot.step(clock::now(), tiertrack_protocol::Event::Tick));
+                    self.tick(&mut links, &pulse);
                 }
             }
+            pulse.enter("tending kept messages and small files");
             self.intake.tend(&mut self.depot, clock::now());
             self.show();
             // Lets the link's task send and receive before this thread next waits for the disk.
             tokio::task::yield_now().await;
         }
+    }
+
+    fn tick(&mut self, links: &mut Links, pulse: &Pulse) {
+        pulse.enter("reporting or trimming");
+        links.apply(self.depot.step(clock::now(), tiertrack_protocol::Event::Tick));
     }
 
     /// Returns how long the next step can wait.

@@ -3,38 +3,41 @@
 //! The file is one line: the bytes, and the monotonic clock, which runs from the machine's boot. It is not synced, since the debt
 //! is paid off in the time that a machine takes to boot. A hub that cannot read or write it runs all the same.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::Path;
 
 use tiertrack_protocol::Now;
 use tiertrack_protocol::time::{Duration, Mono};
+
+use crate::daemon::kept_file::{AT_A_START, KeptFile, read_hint, write_hint};
 
 /// A debt that shrinks is saved once it has shrunk by this much, as when a root has counted a handshake.
 const REFUND_BYTES: u64 = 500;
 
 pub(super) struct DebtFile {
-    path: PathBuf,
+    file: KeptFile<String>,
     /// The debt at the last step, and as it was saved.
     last: u64,
     saved: u64,
-    has_failed: bool,
 }
 
 impl DebtFile {
     /// Also returns the last run's debt, and how long ago that was, if the folder has been able to keep it.
-    pub fn open(folder: &Path, now: Now) -> (DebtFile, Option<(u64, Duration)>) {
+    pub fn open(folder: &Path, now: Now) -> io::Result<(DebtFile, Option<(u64, Duration)>)> {
         let path = folder.join("dials");
+        let found = read_hint(&path);
         let read = || {
-            let text = fs::read_to_string(&path).ok()?;
+            let text = str::from_utf8(found.as_ref()?).ok()?;
             let (bytes, at) = text.trim_end().split_once(' ')?;
             let at = Mono::from_millis(at.parse().ok().filter(|at| *at >= 0)?);
             Some((bytes.parse().ok()?, now.mono - at)).filter(|_| at <= now.mono)
         };
         let (debt, age) = read().unwrap_or((0, Duration::ZERO));
-        let (was_kept, mut file) = (path.exists(), DebtFile { path, last: debt, saved: debt, has_failed: false });
-        file.write(debt, now.mono - age);
-        let is_known = was_kept && !file.has_failed;
-        (file, is_known.then_some((debt, age)))
+        let file = KeptFile::new(path, "frequent restarts could break the traffic limit", write_hint)?;
+        let mut it = DebtFile { file, last: debt, saved: debt };
+        it.write(debt, now.mono - age);
+        let is_known = it.file.await_saved(AT_A_START) && found.is_some();
+        Ok((it, is_known.then_some((debt, age))))
     }
 
     pub fn save(&mut self, debt: u64, now: Now) {
@@ -47,15 +50,7 @@ impl DebtFile {
 
     fn write(&mut self, debt: u64, at: Mono) {
         self.saved = debt;
-        let new = self.path.with_extension("new");
-        let outcome = (self.path.parent().map_or(Ok(()), fs::create_dir_all))
-            .and_then(|()| fs::write(&new, format!("{debt} {}\n", at.as_millis())))
-            .and_then(|()| fs::rename(&new, &self.path));
-        if let Err(error) = outcome
-            && !std::mem::replace(&mut self.has_failed, true)
-        {
-            tracing::warn!(%error, "cannot write {}; frequent restarts could break the traffic limit", self.path.display());
-        }
+        self.file.set(format!("{debt} {}\n", at.as_millis()));
     }
 }
 
@@ -67,13 +62,16 @@ mod tests {
     fn the_next_run_takes_on_the_debt_unless_the_machine_has_booted_since() {
         let (folder, at) = (tempfile::tempdir().unwrap(), |millis| Now::from_millis(millis, 0));
         let data = folder.path().join("hub");
-        let inherited = |millis| DebtFile::open(&data, at(millis)).1.map(|(debt, age)| (debt, age.as_millis()));
+        let inherited =
+            |millis| DebtFile::open(&data, at(millis)).unwrap().1.map(|(debt, age)| (debt, age.as_millis()));
         assert_eq!((inherited(9000), inherited(9000)), (None, Some((0, 0))));
-        let mut file = DebtFile::open(&data, at(9000)).0;
+        let mut file = DebtFile::open(&data, at(9000)).unwrap().0;
         file.save(1250, at(10_000));
         file.save(1200, at(11_000));
+        assert!(file.file.await_saved(10 * AT_A_START));
         assert_eq!((inherited(12_000), inherited(500)), (Some((1250, 2000)), Some((0, 0))));
         file.save(0, at(13_000));
+        assert!(file.file.await_saved(10 * AT_A_START));
         assert_eq!(inherited(14_000), Some((0, 1000)));
     }
 }

@@ -1,6 +1,6 @@
 //! A [`Hub`] with the threads that work for it. The daemon and the lab's national rig both run this, each over its own links.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::PathBuf;
 
 use prometheus_client::registry::Registry;
@@ -56,12 +56,16 @@ impl Driver {
         Ok(Driver { hub, archiver, keeper, finished: unbounded_channel() })
     }
 
-    /// Safe to cancel.
+    /// Safe to cancel. It panics if one of the threads has.
     pub async fn next_finished(&mut self) -> Finished {
         tokio::select! {
             Some(finished) = self.finished.1.recv() => finished,
-            Some(reply) = self.archiver.replies.recv() => Finished::new(|hub, now| hub.archive_replied(now, reply)),
-            Some((replies, health)) = self.keeper.replies.recv() => {
+            reply = self.archiver.replies.recv() => {
+                let reply = reply.expect("the archive's thread runs as long as the hub");
+                Finished::new(|hub, now| hub.archive_replied(now, reply))
+            }
+            replies = self.keeper.replies.recv() => {
+                let (replies, health) = replies.expect("the store's thread runs as long as the hub");
                 Finished::new(move |hub, now| hub.store_replied(now, replies, &health))
             }
         }
@@ -105,9 +109,11 @@ impl Driver {
         }
     }
 
-    /// Each has a thread of its own, so that no depot's waits for another's.
+    /// Each has a thread of its own, so that no depot's waits for another's. A panic in it carries on in the hub's next step.
     fn run_errand(&self, errand: impl FnOnce() -> Finished + Send + 'static) {
         let (finished, thread) = (self.finished.0.clone(), std::thread::Builder::new().name("hub-errand".into()));
-        thread.spawn(move || drop(finished.send(errand()))).expect("the machine allows a thread for each depot");
+        let run =
+            || catch_unwind(AssertUnwindSafe(errand)).unwrap_or_else(|it| Finished::new(|_, _| resume_unwind(it)));
+        thread.spawn(move || drop(finished.send(run()))).expect("the machine allows a thread for each depot");
     }
 }

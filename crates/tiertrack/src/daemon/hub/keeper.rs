@@ -46,7 +46,7 @@ impl Keeper {
 
     pub fn ask(&self, requests: Requests) {
         if !requests.is_empty() {
-            // Should its thread have died, the hub carries on as it does with a disk that hangs.
+            // Should its thread have died, the replies show that.
             self.requests.send(requests).ok();
         }
     }

@@ -36,6 +36,7 @@ pub use self::driver::{Driver, Finished, Storage};
 use self::minute::MinuteFile;
 use self::relay::Relay;
 use self::watchdog::Watchdog;
+use super::supervisor::{self, Pulse, Supervisor};
 use crate::clock;
 use crate::enrolment::{Desk, Visit};
 use crate::http::{self, Server};
@@ -89,11 +90,16 @@ fn parse_store_limit(text: &str) -> anyhow::Result<ByteSize> {
 }
 
 /// Runs `tiertrack hub`.
-pub fn run(
-    Args { node, listen, advertise, roots, watched, watchers, archive, no_archive, store_limit }: Args,
-) -> anyhow::Result<()> {
+pub fn run(args: Args) -> anyhow::Result<()> {
     crate::heap::keep_small(4);
     crate::heap::allow_to_grow();
+    supervisor::run(|supervisor| serve(args, supervisor))
+}
+
+fn serve(
+    Args { node, listen, advertise, roots, watched, watchers, archive, no_archive, store_limit }: Args,
+    supervisor: &Supervisor,
+) -> anyhow::Result<()> {
     node::block_on_with_workers(async {
         let stop = node::stop_signal()?;
         let dialer = node.dialer(Role::Hub)?;
@@ -113,15 +119,15 @@ pub fn run(
 
         let roots = roots.into_iter().map(Into::into).collect();
         let config = Config { roots, watched, run: rand::random(), has_archive: archive.is_some() };
-        let (debt_file, debt) = DebtFile::open(&node.data, clock::now());
-        let (minute_file, minute) = MinuteFile::open(&node.data, clock::now());
+        let (debt_file, debt) = DebtFile::open(&node.data, clock::now())?;
+        let (minute_file, minute) = MinuteFile::open(&node.data, clock::now())?;
         let hub =
             Hub::new(config, clock::now()).with_notary(identity.clone()).with_minute(minute).with_watchers(watchers);
         let hub = match debt {
             Some((bytes, age)) => hub.with_dial_debt(bytes, age),
             None => hub.with_unknown_debt(),
         };
-        let (beside_keys, mut hub) = BesideKeys::open(&node.tls, hub);
+        let (beside_keys, mut hub) = BesideKeys::open(&node.tls, hub)?;
         archive.iter().for_each(|url| hub.set_archive_url(url.to_string()));
         if !no_archive {
             hub.expect_archive();
@@ -133,18 +139,21 @@ pub fn run(
         let server = Server::bind(&node.http)?;
         tracing::info!("hub {} takes depots on {listen} and serves its API on {}", node.name, server.address());
         let routes = http::operations(registry, readiness::watch(meters.rooted.clone()));
-        tokio::spawn(server.serve(http::unready_if_damaged(routes, identity)));
+        tokio::spawn(supervisor.duty("the API", server.serve(supervisor.vouch_for(routes, identity))));
 
+        let (pulse, files) = (supervisor.pulse("the hub's main loop"), (debt_file, minute_file, beside_keys));
         tokio::select! {
             () = stop => Ok(()),
-            () = drive(driver, (debt_file, minute_file, beside_keys), links, (relay, visits), meters, &root_time) => Ok(()),
+            restart = supervisor.death() => Err(restart.into()),
+            () = pulse.clone().keep_beating() => Ok(()),
+            () = drive((driver, &pulse), files, links, (relay, visits), meters, &root_time) => Ok(()),
             () = renewing => Ok(()),
         }
     })
 }
 
 async fn drive(
-    mut driver: Driver,
+    (mut driver, pulse): (Driver, &Pulse),
     (mut debt_file, mut minute_file, mut beside_keys): (DebtFile, MinuteFile, BesideKeys),
     mut links: Links,
     (mut relay, mut visits): (Relay, mpsc::Receiver<Visit>),
@@ -161,6 +170,7 @@ async fn drive(
                 continue;
             }
         };
+        pulse.enter(if matches!(next, Left(_)) { "hearing its links" } else { "taking another thread's work" });
         let (began, sign) = (Instant::now(), driver.hub.sign_of_life());
         let (most, say) = (sign.as_ref().map_or(0, |it| it.most), sign.and_then(|it| links.sender(it.conn, it.bytes)));
         let step = || match next {

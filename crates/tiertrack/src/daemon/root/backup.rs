@@ -79,7 +79,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let mut state = open(&backup).with_context(unusable)?;
     let is_last = args.is_upgrade && (args.let_coverage_go_back || !state.has_a_linked_hub());
     state.branch(rand::random());
-    let (snapshot, file) = (&backup[HEADING.len() + 32..], HistoryFile::open(&args.tls).1);
+    let (snapshot, file) = (&backup[HEADING.len() + 32..], HistoryFile::open(&args.tls)?.1);
     let (revoked, has_record) = recorded_revocations(&state, snapshot, &file, &args.tls)?;
     let (is_last, time) = (!state.roll_forward(&file) && is_last, crate::clock::now().wall.to_time());
     if is_last {

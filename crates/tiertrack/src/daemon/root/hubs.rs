@@ -23,6 +23,7 @@ use super::Root;
 use super::handle::{LeaderRequest, blocking};
 use super::leader::SharedStatus;
 use crate::clock;
+use crate::daemon::supervisor::Pulse;
 use crate::link::{Arrival, Links, Listener};
 
 /// Enough to keep the cores busy, and no more: each may be the last piece of a report that is a hundred times its size.
@@ -52,7 +53,7 @@ pub(super) struct Hubs {
 impl Hubs {
     /// The port is opened only once this root knows the fleet. Until then it would have to hang up on hubs after their
     /// handshakes, of which they can afford only two at a time. A refused dial costs a twentieth as much.
-    pub async fn run(mut self, listen: impl FnOnce() -> anyhow::Result<Listener>) -> anyhow::Result<()> {
+    pub async fn run(mut self, pulse: Pulse, listen: impl FnOnce() -> anyhow::Result<Listener>) -> anyhow::Result<()> {
         let mut listen = Some(listen);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let helpers = cores.saturating_sub(2).clamp(1, MOST_HELPERS);
@@ -63,6 +64,7 @@ impl Hubs {
         let mut waiting: BTreeMap<u64, oneshot::Sender<_>> = BTreeMap::new();
         let mut enrolments = JoinSet::new();
         loop {
+            pulse.enter("serving hubs, or waiting for a command to be applied");
             if let Some(listen) = listen.take_if(|_| self.read(State::is_founded)) {
                 self.links.listen(listen()?);
             }

@@ -3,6 +3,7 @@
 //! The file may have more, if the roots were restored at another that had missed some changes. That begins an epoch, and what the
 //! file revokes is revoked again, before this root answers anybody.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,16 +42,16 @@ struct Kept {
 }
 
 impl KeptHistory {
-    pub fn open(tls: &Path, roots: usize) -> KeptHistory {
-        let (file, found) = HistoryFile::open(tls);
+    pub fn open(tls: &Path, roots: usize) -> io::Result<KeptHistory> {
+        let (file, found) = HistoryFile::open(tls)?;
         let kept = Kept { file, head: head_of(found.whole()), found: Some(found), was_own: false };
         let is_shown = watch::Sender::new(kept.head.blocks == 0);
-        KeptHistory { tls: tls.to_owned(), roots, is_shown, file: Mutex::new(kept).into() }
+        Ok(KeptHistory { tls: tls.to_owned(), roots, is_shown, file: Mutex::new(kept).into() })
     }
 
-    pub async fn read(&self) -> History {
+    pub async fn read(&self) -> io::Result<History> {
         let tls = self.tls.clone();
-        blocking(move || HistoryFile::open(&tls).1).await
+        blocking(move || Ok(HistoryFile::open(&tls)?.1)).await
     }
 
     pub async fn be_shown(&self) -> Result<(), ApiError> {
@@ -121,7 +122,7 @@ impl Root {
             if head.first == first {
                 self.commit(Command::LongerHistory(head)).await?;
             }
-            let file = self.history.read().await;
+            let file = self.history.read().await.map_err(ApiError::internal)?;
             let missing = blocking(move || file.revocations()).await.without(&self.read(State::revocations).await);
             if missing != Revocations::default() {
                 tracing::warn!("this root's history of the catalog is not the others'; making its revocations again");

@@ -11,7 +11,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use tiertrack_root::KeptTime;
 use tokio::sync::watch;
 
-use super::handle::blocking;
+use crate::daemon::kept_file::{self, KeptFile};
 
 #[derive(Serialize, Deserialize)]
 struct Note {
@@ -38,29 +38,29 @@ fn checksum(time: &RawValue) -> u32 {
 }
 
 pub(super) fn load(tls: &Path) -> Option<KeptTime> {
-    let note: Note = serde_json::from_slice(&crate::unreadable::read(&file(tls)).ok()?).ok()?;
+    let note: Note = serde_json::from_slice(&kept_file::read(&file(tls)).ok()??).ok()?;
     let is_good = note.checksum == checksum(&note.time) && Some(note.boot) == boot();
     serde_json::from_str(note.time.get()).ok().filter(|_| is_good)
 }
 
-fn save(tls: &Path, time: KeptTime) -> std::io::Result<()> {
+fn save(path: &Path, time: &KeptTime) -> std::io::Result<()> {
     let Some(boot) = boot() else { return Ok(()) };
-    let (draft, time) = (file(tls).with_extension("new"), to_raw_value(&time)?);
-    fs::write(&draft, serde_json::to_vec(&Note { boot, checksum: checksum(&time), time })?)?;
-    fs::rename(draft, file(tls))
+    let time = to_raw_value(time)?;
+    kept_file::write_hint(path, &serde_json::to_vec(&Note { boot, checksum: checksum(&time), time })?)
 }
 
 /// Saves each change, for as long as the root runs.
-pub(super) async fn keep_saved(tls: PathBuf, mut times: watch::Receiver<Option<KeptTime>>) {
-    loop {
-        let (tls, time) = (tls.clone(), *times.borrow_and_update());
-        if let Err(error) = blocking(move || time.map_or(Ok(()), |time| save(&tls, time))).await {
-            tracing::warn!(%error, "cannot save the network's time, so a restart would count as a reboot");
+pub(super) fn keep_saved(
+    tls: &Path,
+    mut times: watch::Receiver<Option<KeptTime>>,
+) -> std::io::Result<impl Future<Output = ()> + use<>> {
+    let kept = KeptFile::new(file(tls), "a restart would count as a reboot", save)?;
+    times.mark_changed();
+    Ok(async move {
+        while times.changed().await.is_ok() {
+            times.borrow_and_update().into_iter().for_each(|time| kept.set(time));
         }
-        if times.changed().await.is_err() {
-            return;
-        }
-    }
+    })
 }
 
 #[cfg(test)]
@@ -73,7 +73,7 @@ mod tests {
         let time = serde_json::json!({"era": 1_800_000_000_000_i64, "offset": 1_799_999_000_000_i64, "unshown": null, "step": null});
         let time: KeptTime = serde_json::from_value(time).unwrap();
         assert_eq!(load(folder.path()), None);
-        save(folder.path(), time).unwrap();
+        save(&file(folder.path()), &time).unwrap();
         assert_eq!(load(folder.path()), Some(time));
 
         let note = fs::read_to_string(file(folder.path())).unwrap();

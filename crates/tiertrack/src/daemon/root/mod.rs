@@ -39,7 +39,6 @@ pub mod vault;
 mod vetting;
 
 use std::net::SocketAddr;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,8 +50,8 @@ use tiertrack_protocol::Tuning;
 use tiertrack_root::Timekeeper;
 use tiertrack_root::vault::{Object, Standing};
 use tokio::runtime::{Builder, Runtime};
+use tokio::spawn;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::JoinSet;
 
 pub(crate) use self::api::preconditions::revision;
 pub use self::handle::{Root, Sure};
@@ -63,6 +62,7 @@ use self::registrar::Registrar;
 use self::succession::{Founding, Succession};
 use self::vault::Vault;
 use super::page::Host;
+use super::supervisor::{self, Restart, Supervisor};
 use crate::enrolment::Desk;
 use crate::http::{self, Server};
 use crate::link::{Links, Listener, Remote};
@@ -73,8 +73,6 @@ use crate::pki::{self, Role};
 const SNAPSHOT_EVERY: u64 = 4000;
 /// How long a root whose state has gone wrong may go on answering, unless the state is too large to compare so often.
 const COMPARE_EVERY: Duration = Duration::from_secs(2);
-/// Keeps a fault that comes back at every start from using a whole core.
-const PAUSE_BEFORE_RESTART: Duration = Duration::from_millis(500);
 const MOST_API_THREADS: usize = 8;
 /// Each holds the state's lock only briefly, or is one of the few that `feed` lets work at once.
 const BLOCKING_THREADS: usize = 32;
@@ -133,21 +131,23 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     crate::heap::keep_small(8);
     crate::heap::allow_to_grow();
+    supervisor::run(|supervisor| run_on_runtimes(args, supervisor))
+}
+
+fn run_on_runtimes(args: Args, supervisor: &Supervisor) -> anyhow::Result<()> {
     let consensus = runtime("consensus", 2)?;
     let general = runtime("api", std::thread::available_parallelism()?.get().min(MOST_API_THREADS))?;
     let data = args.node.data.clone();
     let for_vault = Builder::new_multi_thread().thread_name("vault").worker_threads(2).enable_all().build()?;
-    let outcome = general.block_on(serve(args, &consensus, &for_vault));
+    let outcome = general.block_on(serve(args, supervisor, &consensus, &for_vault));
     [general, consensus, for_vault].into_iter().for_each(Runtime::shutdown_background);
     match outcome {
         Err(error) if matches!(error.downcast_ref(), Some(tiertrack_group::Error::Restart(_))) => {
-            tracing::error!("{error}");
-            std::thread::sleep(PAUSE_BEFORE_RESTART);
-            Err(restart()).context("cannot start again")
+            bail!(Restart(error.to_string()))
         }
         Err(error) if matches!(error.downcast_ref(), Some(tiertrack_group::Error::Unconvertible { .. })) => {
             earlier::convert(&data, &super::kept_program().filter(|it| earlier::can_help(it)).ok_or(error)?)?;
-            Err(restart()).context("cannot start again")
+            bail!(Restart("the earlier release has converted the data; starting again".into()))
         }
         outcome => outcome,
     }
@@ -163,14 +163,6 @@ fn converted(older: tiertrack_group::Older, restore_id: Option<u64>) -> std::io:
     Ok(tiertrack_migrate::root::state_of_folder(version, snapshot, &older.entries, restore_id)?.snapshot())
 }
 
-/// Replaces this process with a fresh one, under the same process id, so it needs no supervisor. Returns only on failure.
-fn restart() -> std::io::Error {
-    // The operator vouched for the disk as it was then.
-    let arguments = std::env::args_os().skip(1).filter(|argument| argument != "--trust-disk");
-    std::env::current_exe()
-        .map_or_else(|error| error, |program| std::process::Command::new(program).args(arguments).exec())
-}
-
 fn runtime(name: &str, threads: usize) -> std::io::Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(name).worker_threads(threads).max_blocking_threads(BLOCKING_THREADS).enable_all().build()
@@ -181,7 +173,7 @@ fn rollback_marker(tls: &Path) -> PathBuf {
     tls.join("witness")
 }
 
-async fn serve(args: Args, consensus: &Runtime, for_vault: &Runtime) -> anyhow::Result<()> {
+async fn serve(args: Args, supervisor: &Supervisor, consensus: &Runtime, for_vault: &Runtime) -> anyhow::Result<()> {
     let stop = node::stop_signal()?;
     let mut tuning = Tuning::default();
     args.tune.iter().try_for_each(|setting| tuning.set(setting))?;
@@ -237,7 +229,7 @@ async fn serve(args: Args, consensus: &Runtime, for_vault: &Runtime) -> anyhow::
         life: args.certificate_life,
         archive: args.archive.as_ref().map(ToString::to_string),
     };
-    let history = kept_history::KeptHistory::open(&args.node.tls, 1 + args.peers.len());
+    let history = kept_history::KeptHistory::open(&args.node.tls, 1 + args.peers.len())?;
     let (root, outputs) = (
         Root::new(args.node.name, group.clone(), clock, shared_status.leaders.clone(), inquire, registrar, history),
         group.outputs(),
@@ -252,39 +244,39 @@ async fn serve(args: Args, consensus: &Runtime, for_vault: &Runtime) -> anyhow::
     peers.register(&mut registry);
     metrics::register(&mut registry, root.clone(), shared_status.clone());
     let mut member = consensus.spawn(member);
-    // None of these ends unless it panics, and a root without one of them would look well while failing at its job.
-    let mut duties = JoinSet::new();
-    duties.spawn_on(peers.serve(peer_port, root.clone()), consensus.handle());
-    duties.spawn_on(hubs::send_heartbeats(root.clone(), shared_status.clone(), receive), consensus.handle());
+    consensus.spawn(supervisor.duty("the other roots", peers.serve(peer_port, root.clone())));
+    consensus.spawn(supervisor.duty("heartbeats", hubs::send_heartbeats(root.clone(), shared_status.clone(), receive)));
     let succession =
         Succession { founding, vault: vault.clone(), trusts_disk: args.trust_disk, has_word: Arc::default() };
     let leadership = consensus
         .spawn(Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), succession }.run());
     let routes = api::router(root.clone(), registry).merge(super::page::router(Host::Root { reader: args.reader }));
-    duties.spawn(server.serve(http::unready_if_damaged(routes, dialer.identity.clone())));
-    duties.spawn(root.clone().log_trouble());
-    duties.spawn(root.clone().try_others_changes(group.consultations()));
-    duties.spawn(kept_time::keep_saved(args.node.tls.clone(), root.kept_time.subscribe()));
-    duties.spawn(root.clone().keep_history());
-    duties.spawn(root.clone().serve_visits(visits));
-    duties.spawn(root.clone().renew_own(dialer, args.peers));
-    duties.spawn(trends::sample(root.clone()));
-    duties.spawn(alarms::watch(root.clone()));
+    spawn(supervisor.duty("the API", server.serve(supervisor.vouch_for(routes, dialer.identity.clone()))));
+    spawn(supervisor.pulse("the runtime of the API and the alarms").keep_beating());
+    spawn(supervisor.duty("logging trouble", root.clone().log_trouble()));
+    spawn(supervisor.duty("trying changes", root.clone().try_others_changes(group.consultations())));
+    spawn(supervisor.duty("saving the time", kept_time::keep_saved(&args.node.tls, root.kept_time.subscribe())?));
+    spawn(supervisor.duty("saving the history", root.clone().keep_history()));
+    spawn(supervisor.duty("enrolment", root.clone().serve_visits(visits)));
+    spawn(supervisor.duty("renewal", root.clone().renew_own(dialer, args.peers)));
+    spawn(supervisor.duty("trends", trends::sample(root.clone())));
+    spawn(supervisor.duty("judging alarms", alarms::watch(root.clone())));
     let scheme = if args.node.http.cert.is_some() { "https" } else { "http" };
     let page = args.page_url.unwrap_or_else(|| format!("{scheme}://{}", args.node.http.address));
     for alertmanager in args.alertmanagers.open()? {
-        duties.spawn(
-            alarms::Pager::new(alertmanager.clone(), &page, args.alertmanagers.escalate_after).run(root.clone()),
-        );
-        duties.spawn(alertmanager.deliver(root.clone(), page.clone()));
+        let pager = alarms::Pager::new(alertmanager.clone(), &page, args.alertmanagers.escalate_after);
+        spawn(supervisor.duty("paging", pager.run(root.clone())));
+        spawn(supervisor.duty("delivering alarms", alertmanager.deliver(root.clone(), page.clone())));
     }
 
     let hubs = Hubs { root: root.clone(), links, shared_status: shared_status.clone(), outputs, inquirers, receipts };
+    let pulse = supervisor.pulse("the root's main loop");
     tokio::select! {
-        outcome = hubs.run(|| listen(args.listen, Role::Hub)) => outcome?,
+        () = pulse.clone().keep_beating() => {}
+        outcome = hubs.run(pulse, || listen(args.listen, Role::Hub)) => outcome?,
         outcome = leadership => return outcome.map_err(|panic| tiertrack_group::Error::Restart(panic.to_string()))?,
         outcome = &mut member => return Ok(outcome??),
-        Some(Err(panic)) = duties.join_next() => bail!(tiertrack_group::Error::Restart(panic.to_string())),
+        restart = supervisor.death() => bail!(restart),
         () = stop => {}
     }
     let (vault, (keep, mut last)) = (vault.filter(|_| shared_status.is_leading()), oneshot::channel());

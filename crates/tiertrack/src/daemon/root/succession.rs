@@ -148,7 +148,7 @@ impl Succession {
         is_unproven: bool,
     ) -> anyhow::Result<Result<(Vec<Name>, Entries), Unusable>> {
         let (mut heir, time) =
-            (root.read(Heir::of).await.with_file(root.history.read().await), root.now().wall.to_time());
+            (root.read(Heir::of).await.with_file(root.history.read().await?), root.now().wall.to_time());
         if let Some(founding) = self.founding.as_ref().filter(|_| !is_founded) {
             heir = heir.with_founder(founding.admin().context("cannot found the network")?, time);
         }
@@ -171,7 +171,7 @@ impl Succession {
         let founding = self.founding.clone().context("the network is new: give --fleet and --token-file")?;
         *status.not_leading_yet.lock() =
             Some("the network is being founded, which takes half a minute for 7 million sensors".into());
-        let (file, root) = (root.history.read().await, root.clone());
+        let (file, root) = (root.history.read().await?, root.clone());
         let parts = blocking(move || founding.commands(&file, || root.now().wall.to_time())).await;
         parts.context("cannot found the network")
     }
