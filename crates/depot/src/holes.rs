@@ -233,9 +233,12 @@ impl<L: Log> Depot<L> {
         Ok(true)
     }
 
-    /// The log times for the alarm, which the last cursor gave as `shown`. A hole is forgotten with age, unless readings wait for it.
+    /// The log times for the alarm, which the last cursor gave as `shown`. A hole is forgotten with age, unless readings or a debt wait for it.
     pub(super) fn hole_to_show(&self, now: Now, shown: Option<(Time, Time)>, covered_to: Time) -> Option<(Time, Time)> {
-        let matters = |gap: &Gap| self.log.tip().facts.pending.count() > 0 || self.is_worth_refilling(now, gap);
+        let owed_after = self.session.as_ref().and_then(|it| it.cursor.debt.range()).map_or(Time::MAX, |it| it.0);
+        let matters = |gap: &Gap| {
+            self.log.tip().facts.pending.count() > 0 || gap.to > owed_after || self.is_worth_refilling(now, gap)
+        };
         // After a restart it takes a fetch to know it again.
         let is_hole = |gap: &Gap| {
             (self.holes.has_had(gap.end) || shown.is_some_and(|it| it.1 == gap.to)) && !self.holes.is_unwritten(gap.end)

@@ -16,7 +16,7 @@ pub(crate) type UnsentLeads = BTreeMap<String, Lead>;
 
 impl Hub {
     pub(super) fn hear_lead(&mut self, conn: Conn, lead: Lead) -> Result<(), Fault> {
-        let (horizon, has_time) = (self.horizon(), self.roots_have_time());
+        let horizon = self.horizon();
         let link = self.links.get_mut(&conn).expect("the caller found it");
         if !lead.is_from(link.name(), &*self.notary) || self.revoked.contains(&lead.signature.serial) {
             return Err("it has not signed its lead");
@@ -27,7 +27,8 @@ impl Hub {
         let offset = ClockOffset::new(lead.time, self.clock);
         let is_repeat =
             link.lead.replace(offset).is_some_and(|last| member.is_some() && offset - last <= CLOCK_TOLERANCE);
-        if has_time && lead.time > known + CLOCK_TOLERANCE && !is_repeat {
+        // Roots that have no time take the cursor all the same, and must be able to vouch for it if the depot's disk is lost.
+        if lead.time > known + CLOCK_TOLERANCE && !is_repeat {
             self.unsent_leads.insert(link.name().to_owned(), lead);
         }
         Ok(())
