@@ -8,6 +8,8 @@
 
 **Fix.** Within the run only the changed readings are judged. If one fails, the run begins at the reading after it. If none does, the log is read only before the run's start, and only if that may have moved.
 
+Rules had a milder form, after an outage that was longer than their `for`. Each late batch read `for` of every warm sensor, in case a page was waiting for proof. None is, if the run is that long on one side of the outage.
+
 **Cost.** None. [The counts](../the-work-of-one-step.md).
 
-**Test.** `late_readings_within_a_run_cost_nothing_for_its_length`.
+**Tests.** `late_readings_within_a_run_cost_nothing_for_its_length`, `late_readings_within_an_excursion_that_is_proved_cost_nothing_for_the_rules_length`.

@@ -310,8 +310,9 @@ impl Session {
 
     /// Takes a step further towards `to`, by about so many entries at `most`.
     fn extend(&mut self, step: &mut Step, log: &dyn Log, to: Time, most: usize) -> io::Result<()> {
+        let from = self.evaluator.time();
         step.append(self.evaluator.advance(log, to, most, STEP_READINGS)?, &self.numbering.layout);
-        Ok(())
+        tiertrack_query::ensure_progress(from >= to || self.evaluator.time() > from)
     }
 
     /// Takes a whole outage in one step, unless that is too large to keep in memory.

@@ -24,6 +24,8 @@ use crate::segment::Head;
 const WHOLE_SEGMENTS: usize = 1 << 20;
 /// Likewise. A logger's memory is one sensor's readings over many segments: this is seven weeks of them at one a second.
 const SINGLE_SENSORS: usize = 1 << 22;
+/// Likewise, for the sensors that follow one for which a segment had to be decoded again.
+const NEXT_SENSORS: usize = 1 << 21;
 /// More than one sensor has in a segment of a 40-sensor depot's live readings.
 const LEAST_EXCERPT: usize = 4096;
 /// A sensor's readings are merged once a search finds so many segments that span its time.
@@ -37,6 +39,9 @@ const CHECKPOINTS: usize = 1 << 17;
 pub struct Cache {
     segments: Bounded<SegmentId, Arc<OwnTimeIndex>, WHOLE_SEGMENTS>,
     sensors: Bounded<(SegmentId, SensorNo), Excerpt, SINGLE_SENSORS>,
+    /// Each segment that has been decoded, and for which sensor.
+    decoded_for: HashMap<SegmentId, SensorNo>,
+    next_sensors: Bounded<SegmentId, Arc<NextSensors>, NEXT_SENSORS>,
     /// By the line's generation. They take up to [`SINGLE_SENSORS`] readings out of `sensors`.
     merged: HashMap<(u64, SensorNo), Arc<Merged>>,
     readings_merged: usize,
@@ -45,7 +50,35 @@ pub struct Cache {
     pub decoded: u64,
 }
 
+/// The readings in one segment of some sensors whose numbers follow one another.
+struct NextSensors {
+    first: SensorNo,
+    readings: Vec<Box<[Logged]>>,
+}
+
+impl NextSensors {
+    fn of(&self, sensor: SensorNo) -> Option<&[Logged]> {
+        self.readings.get(usize::from(sensor.checked_sub(self.first)?)).map(|it| &**it)
+    }
+}
+
 impl Cache {
+    /// Late readings are followed one sensor after another, through more segments than are kept whole. So a segment that is decoded
+    /// again for another sensor leaves its share of the next ones' readings.
+    fn keep(&mut self, (id, sensor): (SegmentId, SensorNo), index: OwnTimeIndex, count: usize) -> Arc<OwnTimeIndex> {
+        self.decoded += 1;
+        if self.decoded_for.insert(id, sensor).is_some_and(|last| last != sensor) {
+            let share = NEXT_SENSORS / 8 * 7 / self.decoded_for.len();
+            let fitting = |room: &mut usize, no| {
+                *room = room.checked_sub(index.of(no).len() + 1)?;
+                Some(index.of(no).into())
+            };
+            let readings = (sensor..=SensorNo::MAX).scan(share, fitting).collect();
+            self.next_sensors.insert(id, share, Arc::new(NextSensors { first: sensor, readings }));
+        }
+        self.segments.insert(id, count, Arc::new(index))
+    }
+
     fn merge(&mut self, (generation, sensor): (u64, SensorNo), segments: impl Iterator<Item = (usize, SegmentId)>) {
         let mut taken = Vec::new();
         for (place, id) in segments {
@@ -233,19 +266,18 @@ impl Reader {
         if let Some(found) = self.cache().sensors.get((id, sensor)).and_then(|it| it.answer(sought)) {
             return Ok(found);
         }
+        let answer = |readings: &[Logged]| {
+            let excerpt = Excerpt::around(readings, sought.time, most);
+            self.cache().sensors.insert((id, sensor), excerpt.readings.len(), excerpt);
+            sought.among(readings)
+        };
+        let next = self.cache().next_sensors.get(id);
+        if let Some(readings) = next.as_ref().and_then(|it| it.of(sensor)) {
+            return Ok(answer(readings));
+        }
         let cached = self.cache().segments.get(id);
-        let index = cached.map_or_else(
-            || {
-                let (index, count) = self.index(place)?;
-                let mut cache = self.cache();
-                cache.decoded += 1;
-                io::Result::Ok(cache.segments.insert(id, count, Arc::new(index)))
-            },
-            Ok,
-        )?;
-        let excerpt = Excerpt::around(index.of(sensor), sought.time, most);
-        self.cache().sensors.insert((id, sensor), excerpt.readings.len(), excerpt);
-        Ok(sought.among(index.of(sensor)))
+        let decode = || self.index(place).map(|(index, count)| self.cache().keep((id, sensor), index, count));
+        Ok(answer(cached.map_or_else(decode, Ok)?.of(sensor)))
     }
 
     /// It is never held while a file is read, so a search on another thread does not hold up the writer.

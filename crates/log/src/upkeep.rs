@@ -137,7 +137,10 @@ impl DiskLog {
 
     /// Finds the gaps and the branches, and counts the files that are set aside. It deals with any damage that is in the way.
     pub(crate) fn survey(&mut self) -> io::Result<()> {
+        // A segment is read again, replaced by its copy, salvaged or left out, each once at most.
+        let mut turns = 0..4 * (self.synced.len() + 1);
         while let Err(error) = self.find_gaps() {
+            tiertrack_query::ensure_progress(turns.next().is_some())?;
             if self.replace_unreadable(&error)? {
                 continue;
             }

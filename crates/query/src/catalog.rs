@@ -298,6 +298,7 @@ impl Catalog {
 
     /// One of the labels of a depot's sensor.
     pub(crate) fn label<'a>(&'a self, depot: &'a DepotEntry, sensor: usize, label: Label) -> &'a str {
+        crate::work::count(1);
         match label {
             Label::Sensor => &depot.sensors[sensor].name,
             Label::Depot => &depot.name,

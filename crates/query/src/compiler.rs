@@ -141,13 +141,17 @@ impl<'a> Compiler<'a> {
                         let text = |no: SensorNo, label| catalog.label(entry, no.into(), label);
                         parts_stays_by.iter().any(|&label| text(a, label) != text(b, label))
                     };
+                    // A cell's members are of one group, so all those of a stay are apart from the same numbers.
+                    let mut of_stays = HashMap::new();
                     filter = members.with_predicates(list, filter, |no, predicate| {
-                        let others = Vec::from_iter(relabels.stay(&no).iter().map(|&other| is_other(no, other)));
-                        if others.contains(&true) {
-                            APART + apart.insert_full((predicate, others)).0 as u32
-                        } else {
-                            predicate
-                        }
+                        let stay = relabels.stay(&no);
+                        *of_stays.entry((stay[0], predicate)).or_insert_with(|| {
+                            let others = Vec::from_iter(stay.iter().map(|&other| is_other(no, other)));
+                            match others.contains(&true) {
+                                true => APART + apart.insert_full((predicate, others)).0 as u32,
+                                false => predicate,
+                            }
+                        })
                     });
                 }
                 let number = *twins.entry((*kind, list, filter)).or_insert_with(|| {

@@ -176,6 +176,17 @@ pub fn gone(logged_at: Time) -> io::Error {
     io::Error::new(io::ErrorKind::NotFound, Gone(logged_at))
 }
 
+/// For a loop whose end rests on each turn's moving on. One that has not would hang its node, and this names it instead.
+#[track_caller]
+pub fn ensure_progress(has_moved: bool) -> io::Result<()> {
+    let place = std::panic::Location::caller();
+    if has_moved {
+        Ok(())
+    } else {
+        Err(io::Error::other(format!("the loop at {place} makes no progress, which is a bug")))
+    }
+}
+
 pub fn is_gone(error: &io::Error) -> bool {
     error.get_ref().is_some_and(|inner| inner.is::<Gone>())
 }

@@ -352,12 +352,24 @@ impl Catalog {
         if let only @ [_] = relabels.stay(sensor) {
             return only;
         }
-        let text = |no: SensorNo, label| self.label(&self.depots[id as usize], no.into(), label);
-        let reads_alike = |&a: &SensorNo, &b: &SensorNo| match &rule.pinned {
+        self.parts_of_stay(rule, id, relabels.stay(sensor))
+            .find(|it| it.contains(sensor))
+            .expect("a sensor is in its own stay")
+    }
+
+    /// The [`Catalog::run_numbers`] of all of a stay.
+    fn parts_of_stay<'a>(
+        &self,
+        rule: &ExcursionRule,
+        id: DepotId,
+        stay: &'a [SensorNo],
+    ) -> impl Iterator<Item = &'a [SensorNo]> {
+        let labels = rule.condition.labels();
+        let text = move |no: SensorNo, label| self.label(&self.depots[id as usize], no.into(), label);
+        stay.chunk_by(move |&a, &b| match &rule.pinned {
             Some(pinned) => pinned.of(id, a) == pinned.of(id, b),
-            None => rule.condition.labels().into_iter().all(|label| text(a, label) == text(b, label)),
-        };
-        relabels.stay(sensor).chunk_by(reads_alike).find(|it| it.contains(sensor)).expect("a sensor is in its own stay")
+            None => labels.iter().all(|&label| text(a, label) == text(b, label)),
+        })
     }
 
     /// What a rule's condition comes to for one sensor.
@@ -408,6 +420,8 @@ impl<'a> MonitorCompiler<'a> {
             for &(owner, predicate) in &predicates {
                 of_owner.resize(usize::from(owner) + 1, (predicate, None, None));
             }
+            // By number, for each stay that has been met: the first and the last of its run numbers, and the number before it.
+            let mut in_stays = BTreeMap::new();
             for sensor in by_class.map_or_else(|| owners.clone().collect(), |classes| classes.sensors(owners.clone())) {
                 let owner = by_class.map_or(sensor, |classes| classes.of_sensor[usize::from(sensor)]);
                 // It also has the first monitor with that predicate, which need not be compared again.
@@ -418,18 +432,24 @@ impl<'a> MonitorCompiler<'a> {
                     continue;
                 }
                 *alike = alike.or_else(|| monitors[first..].iter().position(|it| it.predicate == *predicate));
-                let numbers = self.catalog.run_numbers(whole, (id, &relabels), &sensor);
-                let (last, stay) = (numbers[numbers.len() - 1], relabels.stay(&sensor));
+                let stay = relabels.stay(&sensor);
+                if stay.len() > 1 && !in_stays.contains_key(&sensor) {
+                    let mut before = None;
+                    for part in self.catalog.parts_of_stay(whole, id, stay) {
+                        let ends = (part[0], part[part.len() - 1]);
+                        in_stays.extend(part.iter().map(|&no| (no, (ends, before.replace(no)))));
+                    }
+                }
+                let ((start, last), before) = in_stays.get(&sensor).copied().unwrap_or(((sensor, sensor), None));
                 let entry = &depot.sensors[usize::from(last)];
                 if whole.leaves_out(depot, last) {
                     continue;
                 }
                 let (is_periodic, uploads_every) = (entry.profile().period.is_some(), entry.profile().uploads_every);
-                let before = stay.windows(2).find(|pair| pair[1] == sensor).map(|pair| pair[0]);
                 let found = monitors[first..].iter().enumerate().position(|(place, it)| {
                     (Some(place) == *alike || it.predicate == *predicate)
                         && (it.is_periodic, it.uploads_every) == (is_periodic, uploads_every)
-                        && before.is_none_or(|no| it.sensors.binary_search(&no).is_ok() == numbers.contains(&no))
+                        && before.is_none_or(|no| it.sensors.binary_search(&no).is_ok() == (start != sensor))
                 });
                 *last_plain = pace.map(|pace| (pace, found.map_or(monitors.len(), |place| first + place)));
                 match found {

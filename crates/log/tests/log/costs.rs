@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tiertrack_log::{Directory, DiskLog};
 use tiertrack_query::{
     Batch, Catalog, Evaluator, ExcursionEvent, Fleet, FleetDepot, FleetHub, FleetSensor, Floor, Layout, Log, QueryText,
-    Reading, Record, RuleText, SensorNo, Stage, Time, UnlessText, explain, work,
+    Reading, Record, RuleText, SensorNo, Side, Sought, Stage, Time, UnlessText, explain, work,
 };
 
 const T: Time = 1_800_000_000_000;
@@ -60,9 +60,16 @@ fn log_late(log: &mut DiskLog, logged_at: Time, late: impl Iterator<Item = (Opti
     log.append_batch(Batch { logged_at, boot: 1, others, ..Batch::default() }).unwrap();
 }
 
+/// The first search decodes the last segment, which is left out of the count.
+fn begin_counting(log: &DiskLog) {
+    let time = log.tip().newest().unwrap();
+    log.nearest_kept(Sought { sensor: 0, time, side: Side::At, after: -1, to: Time::MAX }).unwrap();
+    work::take();
+}
+
 /// The events of the last second, and what they cost.
 fn explained(log: &DiskLog, layout: &Layout, to: Time) -> (Vec<ExcursionEvent>, usize) {
-    work::take();
+    begin_counting(log);
     (explain(log, (layout, &layout.relabels()), (to - 1000, to), &[]).unwrap(), work::take())
 }
 
@@ -94,8 +101,6 @@ fn a_door_that_is_briefly_open_costs_nothing_for_the_depots_other_doors() {
         read(&mut log, doors + 1, 0..1000, |_| 0);
         read(&mut log, doors + 1, 1000..1060, |no| i64::from(no == 0));
         let shut_at = read(&mut log, doors + 1, 1060..1061, |_| 0);
-        // The first search decodes the last segment.
-        log.reading_before(&[0], shut_at - 30_000, shut_at).unwrap();
         explained(&log, &layout, shut_at).1
     });
 }
@@ -125,13 +130,12 @@ fn late_readings_within_a_run_cost_nothing_for_its_length() {
         read(&mut log, 40, 0..length, |_| 4);
         let now = read(&mut log, 40, length + 10..length + 11, |_| 4);
         let mut evaluator = Evaluator::at(&log, layout.into(), Floor::NONE, now).unwrap();
-        log.reading_before(&[0], now - 1, now).unwrap();
         for (second, value) in (0..10).zip([4000; 9].into_iter().chain([9000])) {
             let reading = |sensor, second, value| Reading { sensor, time: T + 1000 * (length + second), value };
             let late = |no| (Some(reading(no, second - 1, 4000)), reading(no, second, value), reading(no, 10, 4000));
             log_late(&mut log, now + 1 + second, (0..40).map(late));
         }
-        work::take();
+        begin_counting(&log);
         evaluator.advance(&log, now + 10, usize::MAX, u64::MAX).unwrap();
         work::take()
     });
@@ -152,5 +156,44 @@ fn a_search_of_an_old_reading_passes_over_later_segments_in_blocks() {
         work::take();
         drop(search());
         work::take()
+    });
+}
+
+/// As the runs of late readings are read. Together they are more than the searches' cache holds.
+#[test]
+fn searches_of_one_sensor_after_another_do_not_each_decode_every_segment() {
+    let (folder, sensors, seconds) = (tempfile::tempdir().unwrap(), 400, 4000);
+    let mut log = DiskLog::open(folder.path()).unwrap();
+    let now = read(&mut log, sensors, 0..seconds, i64::from);
+    work::take();
+    for (sensor, second) in (0..sensors as SensorNo).flat_map(|no| (1..seconds / 100).map(move |it| (no, 100 * it))) {
+        let found = log.reading_before(&[sensor], now - 1000 * second + 1, now).unwrap().unwrap();
+        assert_eq!((found.time, found.value), (now - 1000 * second, 1000 * i64::from(sensor)));
+    }
+    let cost = work::take();
+    println!("{cost}");
+    assert!(cost <= 4 * sensors * seconds as usize);
+}
+
+/// The outage was longer than the rule's `for`, and the kept batches follow a live one.
+#[test]
+fn late_readings_within_an_excursion_that_is_proved_cost_nothing_for_the_rules_length() {
+    assert_growth(200, 2, |length| {
+        let rule = RuleText { when: "value > 8".into(), held_for: format!("{length}s"), ..RuleText::default() };
+        let catalog = catalog((0..10).map(|unit| ("probe", unit)), &[]).with_rules(&[("r".into(), rule)].into());
+        let (folder, length) = (tempfile::tempdir().unwrap(), length as Time);
+        let mut log = DiskLog::open(folder.path()).unwrap();
+        let mut evaluator = Evaluator::at(&log, catalog.unwrap().compiler().layout(0).into(), Floor::NONE, -1).unwrap();
+        read(&mut log, 10, 0..2 * length, |_| 9);
+        let now = read(&mut log, 10, 4 * length..4 * length + 1, |_| 9);
+        evaluator.advance(&log, now, usize::MAX, u64::MAX).unwrap();
+        for second in 2 * length..2 * length + 10 {
+            let reading = |sensor, second| Reading { sensor, time: T + 1000 * second, value: 9000 };
+            let late = |no| (Some(reading(no, second - 1)), reading(no, second), reading(no, 4 * length));
+            log_late(&mut log, now + second, (0..10).map(late));
+        }
+        begin_counting(&log);
+        evaluator.advance(&log, now + 3 * length, usize::MAX, u64::MAX).unwrap();
+        1 + work::take()
     });
 }

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::latest::admitted;
 use super::series::Numbered;
-use crate::{Floor, Log, Logged, Millis, Record, Relabels, SensorNo, Time, is_gone};
+use crate::{Floor, Log, Logged, Millis, Record, Relabels, SensorNo, Time, ensure_progress, is_gone};
 
 /// The readings to aim for in one stretch. They take 7 MB and about 50 ms, of which a quarter goes on the start of a segment
 /// that is decoded only to get past it.
@@ -39,6 +39,8 @@ pub(super) struct Chains {
     to: Option<Time>,
     /// The length of the next stretch.
     reach: Millis,
+    /// The least that `to` has been, and how many stretches have been read since.
+    least: (Time, u32),
     /// By the first number of its stay, where the gap ends whose late readings have ended a chain.
     blinded: BTreeMap<SensorNo, Time>,
 }
@@ -73,7 +75,7 @@ impl Chains {
             chains[usize::from(stay[0])] = Some(chain).filter(|it| !it.heads.is_empty());
         }
         let (to, blinded) = (next_to_read(&chains), BTreeMap::new());
-        Chains { floor, relabels: relabels.clone(), to, chains, reach: FIRST_REACH, blinded }
+        Chains { floor, relabels: relabels.clone(), to, chains, reach: FIRST_REACH, least: (Time::MAX, 0), blinded }
     }
 
     /// What to call [`crate::gone`], for a reading that was visited without its `previous`. That may be a late one, in a gap after it.
@@ -95,6 +97,9 @@ impl Chains {
     /// Returns how many records it read. That is at most half as many again as `aim`, and those of one log time.
     pub fn follow(&mut self, log: &dyn Log, aim: u64, mut visit: impl Visit) -> io::Result<u64> {
         let Some(to) = self.to else { return Ok(0) };
+        self.least = if to < self.least.0 { (to, 0) } else { (self.least.0, self.least.1 + 1) };
+        // A stretch that has too much is at least halved.
+        ensure_progress(self.least.1 <= 2 * Millis::BITS)?;
         let (after, relabels) = (to.saturating_sub(self.reach), self.relabels.clone());
         let place = |sensor: SensorNo| usize::from(relabels.stay(&sensor)[0]);
         let (mut stretch, mut late) = (Vec::new(), Vec::new());

@@ -457,9 +457,11 @@ impl ExcursionFinder {
         let mut tracks = Vec::new();
         for (monitor, Monitor { sensors, .. }) in monitors.iter().enumerate() {
             let relabelled = BTreeSet::from_iter(sensors.iter().filter(|no| relabels.stay(no).len() > 1));
+            let stays = BTreeMap::from_iter(relabelled.iter().map(|no| relabels.stay(no)).map(|stay| (stay[0], stay)));
+            let parts = stays.values().flat_map(|stay| stay.split(|no| !relabelled.contains(no)));
+            let earlier = BTreeMap::from_iter(parts.filter_map(<[_]>::split_last));
             for no @ &sensor in sensors {
-                let mut joined = relabels.stay(no).split(|other| other != no && !relabelled.contains(other));
-                if let Some([earlier @ .., _]) = joined.find(|numbers| numbers.last() == Some(no)) {
+                if let Some(earlier) = if relabelled.contains(no) { earlier.get(no).copied() } else { Some(&[][..]) } {
                     let earlier = earlier.into();
                     tracks.push(Track { sensor, earlier, monitor, is_unbroken: true, ..Track::default() });
                 }

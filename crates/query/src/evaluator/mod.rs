@@ -312,7 +312,9 @@ impl Evaluator {
                     latest.take_late(plan, (*sensor, &series), changed)?;
                 }
                 finder.take_late((*sensor, &series), changed, &mut events)?;
-                read += series.searches.get();
+                // A recheck reads a day of one sensor, and so decodes that day of them all.
+                let sensors = if changed.rechecks.is_empty() { 1 } else { plan.layout.sensors.len() as u64 };
+                read += sensors * series.searches.get();
             }
             *time = reached;
         }

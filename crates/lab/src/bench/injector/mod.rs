@@ -35,7 +35,7 @@ use super::firewall::{Cuts, Firewall};
 use super::harsh;
 use super::network::Network;
 use super::plan::{Dice, Plan, Variant};
-use super::schedule::{COPY_AGE, LULL_EVERY, Planned, Target};
+use super::schedule::{self, COPY_AGE, LULL_EVERY, Planned, Target};
 use tiertrack_check::faults::{Fault, Outage};
 use tiertrack_check::fleet::Fleet;
 use tiertrack_check::losses::Damage;
@@ -280,7 +280,14 @@ impl Injector<'_> {
     async fn hold_feeder(&self, target: Target) -> Result<Option<OwnedMutexGuard<Feed>>> {
         let Target::Depot(depot) = target else { return Ok(None) };
         let feed = tokio::time::timeout(BATCH_WITHIN, self.feeds[&depot].clone().lock_owned()).await;
-        Ok(Some(feed.with_context(|| format!("{} takes no readings", self.fleet.depots[depot].name))?))
+        Ok(Some(feed.with_context(|| {
+            let faults =
+                Vec::from_iter(schedule::draw(self.fleet, self.plan).into_iter().filter(|it| it.target == target));
+            format!(
+                "{} takes no readings. If it is stuck, its log says where. Its faults are {faults:?}",
+                self.fleet.depots[depot].name
+            )
+        })?))
     }
 
     async fn copy_disk(&self, target: Target, node: usize, fault: Fault) -> Result<()> {

@@ -119,9 +119,13 @@ impl Track {
         let is_known = |run: &Run| run.is_confirmed || run.last.time - run.first.time < monitor.terms.held_for;
         let Some(mut run) = self.run().filter(is_known) else { return false };
         let old = run.extremes;
-        // A page may be waiting for the proof that such readings give.
+        // A page may be waiting for the proof that such readings give, unless the run is long enough on one side of that step too.
         let fills_a_long_step = changed.former.iter().any(|(time, previous)| {
-            run.is_confirmed && previous.is_some_and(|it| time - it.time >= monitor.terms.held_for)
+            run.is_confirmed
+                && previous.is_some_and(|it| {
+                    let beside = (it.time - run.first.time).max(run.last.time - time);
+                    time - it.time >= monitor.terms.held_for && beside < monitor.terms.held_for.max(1)
+                })
         });
         if fills_a_long_step {
             return false;

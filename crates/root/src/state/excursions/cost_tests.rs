@@ -1,7 +1,10 @@
 //! What one command costs, in counts of work, as a depot's history grows tenfold.
 
 use tiertrack_protocol::{Selector, Tuning};
-use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText, RunEnd, RunProof};
+use tiertrack_query::{
+    Catalog, Evaluator, Fleet, FleetDepot, FleetHub, FleetSensor, Floor, MemoryLog, QueryText, RuleText, RunEnd,
+    RunProof,
+};
 
 use super::*;
 use crate::{Change, Command};
@@ -19,16 +22,19 @@ fn rule(held_for: &str) -> RuleText {
     RuleText { when: "value > 8".into(), held_for: held_for.into(), ..RuleText::default() }
 }
 
-fn founded(sensors: usize) -> State {
-    let sensor = |no| FleetSensor { name: format!("s{no}"), depot: "d".into(), labels: vec!["fridge".into()] };
-    let fleet = Fleet {
+fn fleet(sensors: usize, kind: &str) -> Fleet {
+    let sensor = |no| FleetSensor { name: format!("s{no}"), depot: "d".into(), labels: vec![kind.into()] };
+    Fleet {
         hubs: vec![FleetHub { name: "h".into(), address: None }],
         depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: vec![] }],
         sensor_labels: vec!["kind".into()],
         sensors: (0..sensors).map(sensor).collect(),
         ..Fleet::default()
-    };
-    let catalog = Catalog::found(&fleet, &Default::default()).unwrap();
+    }
+}
+
+fn founded(sensors: usize) -> State {
+    let catalog = Catalog::found(&fleet(sensors, "fridge"), &Default::default()).unwrap();
     let (mut state, catalog) = (State::default(), catalog.with_rules(&[("r".into(), rule("1m"))].into()).unwrap());
     state.apply(Command::Found { catalog: catalog.into(), tuning: Tuning::default(), admin: [0; 32], time: T });
     state.ticked_at = Some(NOW);
@@ -158,4 +164,22 @@ fn an_alert_is_matched_only_against_its_own_sensors_maintenances() {
 fn an_alert_is_not_matched_against_maintenances_that_are_yet_to_come() {
     let nightly = |no| (Selector::from_iter([("kind", "fridge")]), NOW + 86_400_000 * no as Time);
     assert_linear(100, |sensors| settling(sensors, nightly));
+}
+
+#[test]
+fn compiling_a_rule_or_a_query_costs_no_more_than_the_relabels() {
+    assert_linear(20, |relabels| {
+        let mut state = founded(3);
+        (0..relabels).for_each(|no| change(&mut state, Change::ApplyFleet(fleet(3, ["a", "b"][no % 2]).into())));
+        let text = RuleText { when: "kind <> 'c' AND value > 8".into(), ..rule("1m") };
+        change(&mut state, Change::PutRule { name: "other".into(), text });
+        let sql = "SELECT kind, count(*) FROM readings WHERE previous = 0 GROUP BY kind".into();
+        let text = QueryText { sql, every: Some("1h".into()), ..QueryText::default() };
+        change(&mut state, Change::PutQuery { name: "q".into(), text });
+        work::take();
+        let layout = state.catalog.compiler().layout(0);
+        assert!(layout.sensors.len() == 3 * (relabels + 1) && !layout.measures.is_empty());
+        Evaluator::at(&MemoryLog::new(), layout.into(), Floor::NONE, T).unwrap();
+        work::take()
+    });
 }
