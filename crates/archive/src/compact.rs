@@ -146,7 +146,6 @@ impl Compactor {
                 aside.insert(path);
             }
             for (path, bytes) in writes {
-                self.archive.check_folder().await?;
                 self.archive.put(&path, bytes).await?;
             }
         }

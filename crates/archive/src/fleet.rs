@@ -174,6 +174,7 @@ impl Archive {
     /// Stores the changes that follow those with these names, and adds theirs.
     pub async fn store_fleet_after(&self, names: &mut Vec<String>, changes: Vec<FleetChange>) -> Result<()> {
         let stored = self.fleet_objects().await?;
+        self.sync_folder().await?;
         for change in changes {
             let change = FleetChange { follows: names.last().cloned(), ..change };
             let plain = change.encode().expect("a change can be serialised");

@@ -23,14 +23,26 @@ pub(crate) fn check(root: &FilePath) -> Result<()> {
     }
 }
 
+fn entries(root: &FilePath, folder: &Path) -> Result<impl Iterator<Item = (Path, fs::DirEntry)>> {
+    let place = root.join(folder.as_ref());
+    let entries = fs::read_dir(&place).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+    Ok(unless_absent(&place, entries)?.unwrap_or_default().into_iter().filter_map(move |entry| {
+        // No object has a `#` in its name, and a file that is being written does.
+        let name = entry.file_name().into_string().ok().filter(|name| !name.contains('#'))?;
+        Some((Path::parse(format!("{folder}/{name}")).ok()?, entry))
+    }))
+}
+
+/// As [`list`], but it looks nothing up.
+pub(crate) fn names(root: &FilePath, folder: &Path) -> Result<Vec<String>> {
+    let names = entries(root, folder)?.map(|(location, _)| location.into()).collect();
+    check(root).map(|()| names)
+}
+
 /// What is directly in one folder of the archive at `root`. Blocks.
 pub(crate) fn list(root: &FilePath, folder: &Path) -> Result<Listing> {
-    let (place, mut listing) = (root.join(folder.as_ref()), Listing::default());
-    let entries = fs::read_dir(&place).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-    for entry in unless_absent(&place, entries)?.unwrap_or_default() {
-        // No object has a `#` in its name, and a file that is being written does.
-        let name = entry.file_name().into_string().ok().filter(|name| !name.contains('#'));
-        let Some(location) = name.and_then(|name| Path::parse(format!("{folder}/{name}")).ok()) else { continue };
+    let mut listing = Listing::default();
+    for (location, entry) in entries(root, folder)? {
         let found = fs::metadata(entry.path()).and_then(|it| Ok((it.modified()?.into(), it)));
         match unless_absent(&entry.path(), found)? {
             Some((_, found)) if found.is_dir() => listing.folders.push(location),

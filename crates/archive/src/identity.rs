@@ -27,7 +27,7 @@ impl Archive {
         self.check_folder().await?;
         let parse = |path: &Path| u64::from_str_radix(path.filename()?, 16).ok().filter(|&id| object(id) == *path);
         if let Some(id) = self.list(IDS).await?.iter().find_map(|meta| parse(&meta.location)) {
-            return Ok(id);
+            return self.sync_folder().await.map(|()| id);
         }
         let mut is_used = false;
         for level in [INCOMING, HOURS, DAYS] {

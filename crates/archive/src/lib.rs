@@ -51,6 +51,7 @@ mod signers;
 mod stays;
 mod store;
 mod totals;
+mod unsynced;
 mod verify;
 mod versions;
 mod write;

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutResult};
 use tokio::sync::OnceCell;
 use url::Url;
 
@@ -21,6 +22,7 @@ use crate::object::{Object, damaged, index_end, read_index};
 use crate::s3::Bucket;
 use crate::section::Section;
 use crate::signers::Checker;
+use crate::unsynced::Unsynced;
 use crate::{Error, Result, compute, folder};
 
 /// Requests in flight at once. A store answers each in tens of milliseconds, however little is asked for.
@@ -74,6 +76,7 @@ pub struct Archive {
     /// And the prefix in it. The first request finds out how to reach it.
     bucket: Option<Arc<(Bucket, Path)>>,
     folder: Option<PathBuf>,
+    unsynced: Option<Arc<Unsynced>>,
     lacks_ranges: Arc<AtomicBool>,
     pub(crate) checker: Option<Arc<Checker>>,
 }
@@ -89,11 +92,12 @@ impl Archive {
         let prefix = Path::from_url_path(location.0.path()).map_err(|error| Error::Location(error.to_string()))?;
         if let folder @ Some(_) = location.folder() {
             let files = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
-            return Ok(Archive { folder, ..Archive::in_store(Arc::new(files)) });
+            let unsynced = folder.clone().map(|root| Arc::new(Unsynced::new(root)));
+            return Ok(Archive { folder, unsynced, ..Archive::in_store(Arc::new(files)) });
         }
         let bucket = Bucket::new(location.0.host_str().unwrap_or_default(), variables)?;
-        let (store, lacks_ranges) = Default::default();
-        Ok(Archive { store, bucket: Some(Arc::new((bucket, prefix))), folder: None, lacks_ranges, checker: None })
+        let (store, folder, unsynced, lacks_ranges) = Default::default();
+        Ok(Archive { store, bucket: Some(Arc::new((bucket, prefix))), folder, unsynced, lacks_ranges, checker: None })
     }
 
     /// An archive in any store.
@@ -102,6 +106,7 @@ impl Archive {
             store: Arc::new(store.into()),
             bucket: None,
             folder: None,
+            unsynced: None,
             lacks_ranges: Arc::default(),
             checker: None,
         }
@@ -121,9 +126,31 @@ impl Archive {
         compute(move || folder::check(&root)).await
     }
 
+    /// Call before taking an object that is listed for one that has been stored.
+    pub(crate) async fn sync_folder(&self) -> Result<()> {
+        let Some(unsynced) = &self.unsynced else { return Ok(()) };
+        unsynced.sync().await
+    }
+
+    /// Every write goes through here. `None` if the mode forbids overwriting, and there is such an object. That is durable too.
+    pub(crate) async fn send(&self, path: &Path, bytes: Bytes, mode: PutMode) -> Result<Option<PutResult>> {
+        // A folder that is not there must not be made: it may only be unmounted.
+        self.check_folder().await?;
+        let write = self.unsynced.as_ref().map(|it| it.begin(path));
+        let reply = match self.client().await?.put_opts(path, bytes.into(), mode.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => None,
+            outcome => Some(outcome?),
+        };
+        // Whoever made an object that was there already may have yet to sync it.
+        if let Some(write) = write.filter(|_| reply.is_some()) {
+            write.succeed();
+        }
+        self.sync_folder().await.map(|()| reply)
+    }
+
     /// Durable when it returns. Whatever answers for a store that is down may say yes, so the object is then asked for.
     pub(crate) async fn put(&self, path: &Path, bytes: Bytes) -> Result<()> {
-        self.client().await?.put(path, bytes.clone().into()).await?;
+        self.send(path, bytes.clone(), PutMode::Overwrite).await?;
         let is_there = match bytes.is_empty() {
             true => self.has(path).await?,
             false => unless_gone(self.get_bytes(path).await)? == Some(bytes),
@@ -151,6 +178,19 @@ impl Archive {
         };
         found.sort_unstable_by(|a, b| a.location.cmp(&b.location));
         Ok(found)
+    }
+
+    /// The names directly in a folder that sort after `start`, in any order. A bucket spends no time on the others.
+    pub(crate) async fn names_after(&self, folder: &str, start: &str) -> Result<BoxStream<'static, Result<String>>> {
+        let (folder, start) = (Path::from(folder), start.to_owned());
+        let names = match self.folder.clone() {
+            Some(root) => stream::iter(compute(move || folder::names(&root, &folder)).await?).map(Ok).boxed(),
+            None => {
+                let listed = self.client().await?.list_with_offset(Some(&folder), &start.as_str().into());
+                listed.map_ok(|meta| meta.location.into()).err_into().boxed()
+            }
+        };
+        Ok(names.try_filter(move |name| std::future::ready(*name > start)).fuse().boxed())
     }
 
     pub(crate) async fn get_bytes(&self, path: &Path) -> Result<Bytes> {

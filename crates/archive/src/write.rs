@@ -35,7 +35,6 @@ pub struct Stored {
 impl Archive {
     /// Durable when it returns. Repeating it does no harm.
     pub async fn store(&self, hub: &str, uploads: impl Into<Arc<[Upload]>>) -> Result<Stored> {
-        // A folder that is not there must not be made: it may only be unmounted.
         self.check_folder().await?;
         let uploads = uploads.into();
         let (folder, count) = (folder(INCOMING, hub), uploads.len());
@@ -103,6 +102,7 @@ impl Archive {
         );
         let writes = stream::iter(&receipts).map(|path| self.put(path, Bytes::new()));
         writes.buffer_unordered(REQUESTS / 4).try_collect::<()>().await?;
+        self.sync_folder().await?;
         Ok(stored.iter().any(|path| parse_arrival(path).is_some()))
     }
 

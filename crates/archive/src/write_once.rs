@@ -1,6 +1,7 @@
 //! A store in which nothing is overwritten, for the roots' vault. It is reached as an archive is, and is as wary of proxies.
 
 use bytes::Bytes;
+use futures_util::stream::BoxStream;
 use md5::{Digest, Md5};
 use object_store::path::Path;
 use object_store::{PutMode, PutResult};
@@ -56,9 +57,10 @@ impl WriteOnce {
         self.store.get_bytes(&name.into()).await
     }
 
-    /// The names of all that is under a folder.
-    pub async fn list(&self, folder: &str) -> Result<Vec<String>> {
-        Ok(self.store.list(folder).await?.into_iter().map(|meta| meta.location.into()).collect())
+    /// The names in a folder that sort after `start`, in any order. A bucket with versions is slow to pass over what it has deleted,
+    /// so start after that.
+    pub async fn list(&self, folder: &str, start: &str) -> Result<BoxStream<'static, Result<String>>> {
+        self.store.names_after(folder, start).await
     }
 
     pub async fn delete(&self, name: &str) -> Result<()> {
@@ -84,10 +86,6 @@ impl WriteOnce {
 
     /// `None` if there is such an object already.
     async fn put(&self, path: &Path, bytes: Bytes) -> Result<Option<PutResult>> {
-        self.store.check_folder().await?;
-        match self.store.client().await?.put_opts(path, bytes.into(), PutMode::Create.into()).await {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(None),
-            outcome => Ok(Some(outcome?)),
-        }
+        self.store.send(path, bytes, PutMode::Create).await
     }
 }

@@ -13,7 +13,8 @@ use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
-use tiertrack_archive::{Archive, Compactor};
+use futures_util::TryStreamExt;
+use tiertrack_archive::{Archive, Compactor, WriteOnce};
 
 use crate::{expected, record, upload};
 
@@ -32,6 +33,8 @@ struct Bucket {
     key_id: Mutex<String>,
     /// Those so far.
     requests: AtomicUsize,
+    /// The keys that listings have gone through.
+    listed: AtomicUsize,
     /// The requests that do not reach it, and what its proxy says to them.
     outage: Mutex<Option<(Range<usize>, Page)>>,
 }
@@ -102,7 +105,9 @@ async fn answer(
             StatusCode::NO_CONTENT.into_response()
         }
         Method::GET if query.contains_key("list-type") => {
-            let listed = objects.iter().filter(|(key, _)| key.starts_with(&query["prefix"])).map(|(key, bytes)| {
+            let later = objects.iter().filter(|(key, _)| Some(*key) > query.get("start-after"));
+            let listed = later.filter(|(key, _)| key.starts_with(&query["prefix"])).map(|(key, bytes)| {
+                bucket.listed.fetch_add(1, Relaxed);
                 let modified = "<LastModified>2027-01-01T00:00:00Z</LastModified>";
                 format!("<Contents><Key>{key}</Key><Size>{}</Size>{modified}</Contents>", bytes.len())
             });
@@ -277,4 +282,14 @@ async fn a_machine_with_no_credentials_is_told_so_quickly() {
     let error = outcome.expect("it is still waiting").err().unwrap().to_string();
     assert!(error.starts_with("there are no credentials for S3") && error.contains("AWS_PROFILE"), "{error}");
     assert!(began.elapsed() < Duration::from_secs(5));
+}
+
+#[tokio::test]
+async fn a_listing_from_a_name_spares_the_store_all_before_it() {
+    let (bucket, address) = serve(Bucket::default()).await;
+    bucket.objects.lock().unwrap().extend((10..99).map(|number| (format!("cold/log/{number}"), Bytes::new())));
+    let variables = [("AWS_ENDPOINT_URL", &*address), KEYS[0], KEYS[1]].map(|(name, it)| (name.into(), it.into()));
+    let store = WriteOnce::open_with(&"s3://bucket/cold".parse().unwrap(), variables).unwrap();
+    let names: Vec<String> = store.list("log", "log/96").await.unwrap().try_collect().await.unwrap();
+    assert_eq!((names, bucket.listed.load(Relaxed)), (vec!["log/97".into(), "log/98".into()], 2));
 }

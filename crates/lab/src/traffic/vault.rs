@@ -60,7 +60,7 @@ impl Scales {
     fn serve(&mut self, request: Request) -> Reply {
         match request {
             Request::List => return Reply::Listed(self.names.iter().copied().collect()),
-            Request::Delete(names) => names.iter().for_each(|name| _ = self.names.remove(name)),
+            Request::Trim(kept) => self.names.retain(|name| !name.is_expired_by(kept)),
             Request::WriteState => _ = self.names.insert(Name::State(self.state.vault_position())),
             Request::Write(object) => {
                 self.names.insert(object.name);

@@ -24,7 +24,7 @@ mod shipper;
 pub(crate) mod tests;
 
 pub use self::load::{Entries, Heir, Shelf, replay};
-pub use self::names::{FOLDERS, Name, Position};
+pub use self::names::{LOG, Name, Position, STATES};
 pub use self::object::{Earlier, Object, Unusable};
 pub(crate) use self::object::{deflate, inflate};
 pub use self::shipper::{Reply, Request, Shipper, Ticket};

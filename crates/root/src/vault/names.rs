@@ -5,8 +5,11 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// Where the objects are. List them in this order, so that no state is listed whose log has been missed.
-pub const FOLDERS: [&str; 2] = ["state", "log"];
+/// Where the objects are. List the states first, so that none is listed whose log has been missed.
+pub const STATES: &str = "state";
+pub const LOG: &str = "log";
+/// A reign is written with six digits until then, so that names sort as places do.
+const FIRST_LONG_REIGN: u64 = 1_000_000;
 
 /// A place in the roots' log. A later one is greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,6 +24,14 @@ pub struct Position {
 impl Position {
     pub(crate) fn writer(self) -> (u64, u64) {
         (self.group, self.reign)
+    }
+
+    /// Text that sorts before the name of every object of the log that ends here or later.
+    pub fn start_of_listing(self) -> String {
+        match self.reign < FIRST_LONG_REIGN / 10 {
+            true => format!("{LOG}/{self}"),
+            false => format!("{LOG}/{:013}", self.group),
+        }
     }
 
     fn parse(text: &str) -> Option<Position> {
@@ -50,8 +61,8 @@ impl Name {
     /// `None` for whatever else is in the store.
     pub fn parse(text: &str) -> Option<Name> {
         let name = match text.split_once('/')? {
-            ("state", at) => Name::State(Position::parse(at)?),
-            ("log", ends) => {
+            (STATES, at) => Name::State(Position::parse(at)?),
+            (LOG, ends) => {
                 let (to, from) = ends.split_once(".after.")?;
                 let (to, from) = (Position::parse(to)?, Position::parse(from)?);
                 (from < to).then_some(Name::Log { to, from })?
@@ -65,13 +76,23 @@ impl Name {
         let (Name::State(to) | Name::Log { to, .. }) = self;
         to
     }
+
+    /// The older of the last two states, which serves if the newer is damaged. Nothing before it is ever read.
+    pub fn oldest_kept(names: &[Name]) -> Option<Position> {
+        Contents::new(names).oldest_kept()
+    }
+
+    /// Whether it is of no use once the vault has this state and a later one.
+    pub fn is_expired_by(self, kept: Position) -> bool {
+        self.end() <= kept && self != Name::State(kept)
+    }
 }
 
 impl fmt::Display for Name {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Name::State(at) => write!(formatter, "state/{at}"),
-            Name::Log { to, from } => write!(formatter, "log/{to}.after.{from}"),
+            Name::State(at) => write!(formatter, "{STATES}/{at}"),
+            Name::Log { to, from } => write!(formatter, "{LOG}/{to}.after.{from}"),
         }
     }
 }
@@ -126,10 +147,29 @@ impl Contents {
         }
     }
 
-    /// All but the last two states and the log since. The older serves if the newer is damaged.
-    pub fn expired(&self) -> Vec<Name> {
-        let Some(kept) = self.states().nth(1) else { return Vec::new() };
-        let log = self.log.range(..=kept).map(|(&to, &from)| Name::Log { to, from });
-        self.states.range(..kept).map(|&at| Name::State(at)).chain(log).collect()
+    fn oldest_kept(&self) -> Option<Position> {
+        self.states().nth(1)
+    }
+
+    /// The oldest state that is kept, if there is anything before it.
+    pub fn due_for_trimming(&self) -> Option<Position> {
+        self.oldest_kept().filter(|kept| self.states.first() != Some(kept) || self.log.range(..=kept).next().is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_from_a_place_has_all_the_later_log_however_many_digits_its_reign_has() {
+        let reigns = [0, 9, 99_999, 100_000, 999_999, 1_000_000, 2_000_000, 10_000_000];
+        let places = Vec::from_iter(reigns.map(|reign| Position { group: 7, reign, commands: reign + 5 }));
+        for (first, start) in places.iter().enumerate() {
+            for &to in &places[first..] {
+                let name = Name::Log { to, from: Position::default() }.to_string();
+                assert!(name > start.start_of_listing(), "{name} is not listed from {start}");
+            }
+        }
     }
 }

@@ -50,8 +50,10 @@ pub enum Request {
     Write(Object),
     /// The same, for an [`Object::of_state`] of this moment or a later one.
     WriteState,
+    /// It may leave out the log before [`Name::oldest_kept`].
     List,
-    Delete(Vec<Name>),
+    /// Delete all that [is expired by](Name::is_expired_by) this state.
+    Trim(Position),
 }
 
 pub enum Reply {
@@ -273,13 +275,15 @@ impl<T> Shipper<T> {
         }
         let start = state.unwrap_or_default();
         let chain = contents.chain(start);
-        let (end, expired) = (chain.last().map_or(start, |name| name.end()), contents.expired());
+        let end = chain.last().map_or(start, |name| name.end());
         if state.is_none() || end < wanted {
             return self.fail(now, contents.lack(end, wanted));
         }
         self.retry = RETRY.0;
-        if !expired.is_empty() && !std::mem::replace(&mut self.is_trimming, true) {
-            self.ask(Job::Trim, Request::Delete(expired));
+        if let Some(kept) = contents.due_for_trimming()
+            && !std::mem::replace(&mut self.is_trimming, true)
+        {
+            self.ask(Job::Trim, Request::Trim(kept));
         }
         if chain.len() >= self.log_between_states {
             self.ask(Job::State, Request::WriteState);

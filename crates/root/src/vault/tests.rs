@@ -115,7 +115,7 @@ impl Rig {
         let object = match request {
             _ if self.delay.is_none() => return Reply::Failed("it is down".into()),
             Request::List => return Reply::Listed(self.store.names()),
-            Request::Delete(names) => return (self.store.0.retain(|name, _| !names.contains(name)), Reply::Done).1,
+            Request::Trim(kept) => return (self.store.0.retain(|name, _| !name.is_expired_by(kept)), Reply::Done).1,
             Request::Write(object) => object,
             Request::WriteState => Object::of_state(&self.state),
         };

@@ -114,8 +114,8 @@ impl Vault {
         let object = match (request, state) {
             _ if self.fault == VaultFault::Down => return Reply::Failed("it is down".into()),
             (Request::List, _) => return Reply::Listed(self.objects.names()),
-            (Request::Delete(names), _) => {
-                self.objects.0.retain(|name, _| !names.contains(name));
+            (Request::Trim(kept), _) => {
+                self.objects.0.retain(|name, _| !name.is_expired_by(kept));
                 return Reply::Done;
             }
             (Request::Write(object), _) => object,

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -99,6 +100,12 @@ struct Hosts {
     readers: Vec<String>,
 }
 
+/// Whether there is such a folder, and it is not what a mount point is while nothing is mounted: empty, and on its parent's disk.
+fn is_at_hand(folder: &Path) -> bool {
+    let disk = |path: &Path| path.metadata().map(|it| it.dev()).ok();
+    fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_some() || disk(folder) != disk(&folder.join("..")))
+}
+
 /// Runs `tiertrack deploy`.
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.tune.iter().try_for_each(|setting| Tuning::default().set(setting))?;
@@ -113,7 +120,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         && plan.vault != earlier_vault
     {
         // This machine need not have the roots' share.
-        folder.parent().filter(|it| it.is_dir()).inspect(|_| make_folder(vault));
+        folder.parent().filter(|it| is_at_hand(it)).inspect(|_| make_folder(vault));
         eprintln!("before the roots start, see that each has the folder {} and can write there", folder.display());
     }
 

@@ -79,9 +79,6 @@ impl Succession {
         let (is_first, mut listed) = (!status.has_had_a_leader(), Vec::new());
         let is_unproven = is_first && !root.group.had_proven_disk();
         if let Some(vault) = &self.vault {
-            if standing == Standing::None && is_founded {
-                vault.make_folder().await;
-            }
             if is_first && self.trusts_disk && root.glance(State::doubts_its_disk).await {
                 propose(root, leader, [vec![Command::Vault(VaultStep::EndOfDoubt)]]).await;
                 return Ok(false);

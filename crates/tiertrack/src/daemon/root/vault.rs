@@ -4,6 +4,7 @@
 //! that do nothing else.
 
 use std::fs::DirBuilder;
+use std::future::ready;
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
@@ -12,11 +13,11 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use futures_util::stream::FuturesUnordered;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::stream::{BoxStream, FuturesUnordered};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tiertrack_archive::{Error, Location, WriteOnce};
 use tiertrack_group::Witness;
-use tiertrack_root::vault::{Earlier, FOLDERS, Name, Object, Reply, Request, Shelf};
+use tiertrack_root::vault::{Earlier, LOG, Name, Object, Position, Reply, Request, STATES, Shelf};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
@@ -29,7 +30,7 @@ use super::handle::{blocking, joined};
 /// unrelated to one another. All its tries fit in the two seconds that commands may wait.
 const TRY_AGAIN: Duration = Duration::from_millis(500);
 const TRIES: u32 = 3;
-/// For a listing, or an object of the log.
+/// For a page of a listing, or an object of the log.
 const PATIENCE: Duration = Duration::from_secs(15);
 /// For a state, which may have hundreds of megabytes.
 const PATIENCE_WITH_A_STATE: Duration = Duration::from_secs(300);
@@ -38,6 +39,7 @@ pub(super) const BRIEFLY: Duration = Duration::from_secs(1);
 const AT_A_STOP: Duration = Duration::from_secs(5);
 /// At 100 ms each, the log since a state is read in two seconds.
 const READS_AT_ONCE: usize = 64;
+const NAMES_IN_A_PAGE: usize = 1000;
 /// Few enough to leave the store to the log's writes.
 const DELETES_AT_ONCE: usize = 8;
 /// The write of a state keeps its bytes for as long as a folder hangs. One that never ends leaves room for the next.
@@ -75,8 +77,7 @@ pub fn keep_apart(vault: Option<&Location>, archive: Option<&Location>) -> anyho
     Ok(())
 }
 
-/// Only for whoever knows that the network has never had this vault: the command that sets it up, or roots whose own state says so. To
-/// any others, a folder that is not mounted must not pass for an empty one.
+/// Only for the command that sets a vault up. To a root, a folder that is missing may be in a share that is not mounted.
 pub fn make_folder(vault: &Location) {
     let make = |folder| DirBuilder::new().recursive(true).mode(0o700).create(folder);
     if let Some(Err(error)) = vault.folder().map(make) {
@@ -106,12 +107,6 @@ impl Vault {
         joined(AbortOnDropHandle::new(self.apart.spawn(request(self.store.clone()))).await).await
     }
 
-    /// As [`make_folder`]. It goes on without waiting for a share that is slow.
-    pub async fn make_folder(&self) {
-        let location = self.location.clone();
-        timeout(BRIEFLY, self.ask(|_| blocking(move || make_folder(&location)))).await.ok();
-    }
-
     async fn create(&self, name: String, bytes: Bytes) -> Result<(), Error> {
         self.ask(async move |store| store.create(&name, bytes).await).await
     }
@@ -120,8 +115,30 @@ impl Vault {
         self.ask(async move |store| store.delete(&name).await).await
     }
 
-    async fn names_in(&self, folder: &'static str) -> Result<Vec<String>, Error> {
-        self.ask(async move |store| store.list(folder).await).await
+    /// Those that sort after `start`. A long listing may take long, as long as each page comes.
+    fn names_in(&self, folder: &'static str, start: String) -> impl Stream<Item = Result<String, String>> {
+        let first = within(PATIENCE, self.ask(async move |store| store.list(folder, &start).await));
+        let next = move |names: BoxStream<'static, _>| async move {
+            let page = self.ask(|_| async {
+                let mut pages = names.ready_chunks(NAMES_IN_A_PAGE);
+                let page: Result<Option<Vec<String>>, Error> = pages.next().await.map(Result::from_iter).transpose();
+                Ok(page?.map(|page| (stream::iter(page).map(Ok), pages.into_inner())))
+            });
+            within(PATIENCE, page).await
+        };
+        stream::once(first).map_ok(move |names| stream::try_unfold(names, next).try_flatten()).try_flatten()
+    }
+
+    fn objects_in(&self, folder: &'static str, start: String) -> impl Stream<Item = Result<Name, String>> {
+        self.names_in(folder, start).try_filter_map(|name| ready(Ok(Name::parse(&name))))
+    }
+
+    fn log_from(&self, start: Option<Position>) -> impl Stream<Item = Result<Name, String>> {
+        self.objects_in(LOG, start.unwrap_or_default().start_of_listing())
+    }
+
+    async fn states(&self) -> Result<Vec<Name>, String> {
+        self.objects_in(STATES, STATES.into()).try_collect().await
     }
 
     pub fn serve(&self, root: &Root, request: Request) -> impl Future<Output = Reply> + use<> {
@@ -131,18 +148,17 @@ impl Vault {
                 Request::Write(object) => vault.write_promptly(object).await.map(|()| Reply::Done),
                 Request::WriteState => vault.write_state(confirmed_state(&root).await?).await.map(|()| Reply::Done),
                 Request::List => vault.list().await.map(Reply::Listed),
-                Request::Delete(names) => vault.delete(names).await.map(|()| Reply::Done),
+                Request::Trim(kept) => vault.trim(kept).await.map(|()| Reply::Done),
             }
         });
         async move { work.await.map_err(|panic| panic.to_string()).flatten().unwrap_or_else(Reply::Failed) }
     }
 
+    /// What has been deleted, or should have been, costs it no time.
     pub async fn list(&self) -> Result<Vec<Name>, String> {
-        let mut names = Vec::new();
-        for folder in FOLDERS {
-            names.extend(within(PATIENCE, self.names_in(folder)).await?.iter().filter_map(|name| Name::parse(name)));
-        }
-        Ok(names)
+        let states = self.states().await?;
+        let log: Vec<Name> = self.log_from(Name::oldest_kept(&states)).try_collect().await?;
+        Ok([states, log].concat())
     }
 
     /// Call once the last leader has stopped cleanly. A later release then has no log of this one's to replay.
@@ -180,9 +196,15 @@ impl Vault {
         within(patience.min(PATIENCE_WITH_A_STATE), self.create(name, bytes)).await
     }
 
-    async fn delete(&self, names: Vec<Name>) -> Result<(), String> {
-        let delete = |name: Name| async move { within(PATIENCE, self.remove(name.to_string())).await };
-        stream::iter(names).map(delete).buffer_unordered(DELETES_AT_ONCE).try_collect().await
+    /// States go last. So the oldest shows how far the log has been trimmed, and this need not list the log from its start.
+    async fn trim(&self, kept: Position) -> Result<(), String> {
+        let states = self.states().await?;
+        let trimmed_to = states.iter().map(|it| it.end()).min().filter(|&oldest| oldest < kept);
+        let delete = |name: Name| async move {
+            if name.is_expired_by(kept) { within(PATIENCE, self.remove(name.to_string())).await } else { Ok(()) }
+        };
+        self.log_from(trimmed_to).try_for_each_concurrent(DELETES_AT_ONCE, delete).await?;
+        stream::iter(states).map(Ok).try_for_each_concurrent(DELETES_AT_ONCE, delete).await
     }
 }
 
@@ -213,7 +235,8 @@ impl Witness for Vault {
 
     fn list(&self) -> BoxFuture<'_, io::Result<Vec<String>>> {
         Box::pin(async {
-            let names = self.names_in(PLEDGES).await.map_err(io::Error::other)?;
+            let names =
+                self.names_in(PLEDGES, PLEDGES.into()).try_collect::<Vec<_>>().await.map_err(io::Error::other)?;
             Ok(names.iter().filter_map(|name| Some(name.split_once('/')?.1.to_owned())).collect())
         })
     }
@@ -236,6 +259,8 @@ async fn within<T>(patience: Duration, request: impl Future<Output = Result<T, E
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use rustix::fs::{CWD, Mode, mkfifoat};
     use tokio::runtime::{Builder, Runtime};
 
@@ -245,6 +270,25 @@ mod tests {
     fn hang(path: &std::path::Path) {
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
         mkfifoat(CWD, path, Mode::RWXU).unwrap();
+    }
+
+    #[tokio::test]
+    async fn the_log_before_the_last_two_states_is_not_listed_and_is_trimmed() {
+        let folder = tempfile::tempdir().unwrap();
+        let vault = Vault::open(Location::of_folder(folder.path()).unwrap(), Handle::current()).await.unwrap();
+        let at = |commands| Position { group: 1, reign: 1, commands };
+        let log = |ends: std::ops::Range<u64>| ends.map(move |end| Name::Log { to: at(end), from: at(end - 1) });
+        let states = [2, 1500, 2800].map(|commands| Name::State(at(commands)));
+        for name in log(3..3000).chain(states) {
+            let path = folder.path().join(name.to_string());
+            std::fs::create_dir_all(path.parent().unwrap()).and_then(|()| std::fs::write(path, "")).unwrap();
+        }
+        let listed = async || BTreeSet::from_iter(vault.list().await.unwrap());
+        assert_eq!(listed().await, log(1500..3000).chain(states).collect());
+
+        vault.trim(at(1500)).await.unwrap();
+        assert_eq!(listed().await, log(1501..3000).chain(states.into_iter().skip(1)).collect());
+        assert_eq!(std::fs::read_dir(folder.path().join(LOG)).unwrap().count(), 1499);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Every root is lost, and the vault brings them back. Or the vault fails, and they go on without it.
 
+mod stores;
 mod vouching;
 
 use std::fs;
