@@ -126,6 +126,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Hubs vouch at every start, and only answers wait for them](hubs-vouch-at-every-start.md)
 - [A thaw pages while the roots count nothing](paging-while-nothing-counts.md)
 - [Epochs](epochs.md)
+- [Every way to an epoch, in one place](every-way-to-an-epoch.md)
 - [Restored roots wait](restores-wait.md), which those two replace
 - [Histories that have parted are merged](merging-histories.md)
 - [The roots sign what goes down](roots-sign-what-goes-down.md)

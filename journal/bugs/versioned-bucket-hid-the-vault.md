@@ -11,6 +11,7 @@ led to the same by live objects. Trimming needed that listing too, so nothing co
 It deletes states last, so the oldest state shows where it had got to, and it too starts after what has been deleted.
 
 A cursor in the leader's memory was the first idea for that. Each new leader would have walked the markers once, which need never end in time.
+The first fix still listed from the start while there was only one state, and MinIO showed the bug as before. A vault with no state must still be listed whole, so an empty one should have a new prefix.
 
 **Cost.** A deposed leader's write that lands two states late is never deleted. Nor is log from before the very first state, if three states come with no trim between.
 

@@ -81,6 +81,8 @@ struct Hub {
     /// Its last handshake was broken off, as by a proxy whose hub is gone. So reaching it says nothing of the hub.
     has_hung_up: bool,
     is_learned: bool,
+    /// The address that the depot was started with, once the fleet has named that very one. So it is no proxy's, and may be followed.
+    given: Option<String>,
 }
 
 pub(super) struct Parents {
@@ -584,24 +586,38 @@ impl Parents {
 
     /// What a later start needs to find the hubs that it has learned of, in the same order. Without any, nothing.
     pub fn homes(&self) -> Vec<Home> {
-        let length = self.hubs.iter().rposition(|hub| hub.is_learned).map_or(0, |last| last + 1);
-        let homes = |Hub { route, former, is_learned, .. }: &Hub| {
-            let addresses = [is_learned.then(|| route.address.clone())].into_iter().chain(former.clone().map(Some));
-            Vec::from_iter(addresses.map(|address| Home { name: route.name.clone(), address }))
+        let length = self.hubs.iter().rposition(Hub::follows_the_fleet).map_or(0, |last| last + 1);
+        let homes = |hub: &Hub| {
+            let others = [&hub.former, &hub.given].into_iter().filter(|it| it.is_some()).cloned();
+            let addresses = [hub.follows_the_fleet().then(|| hub.route.address.clone())].into_iter().chain(others);
+            Vec::from_iter(addresses.map(|address| Home { name: hub.route.name.clone(), address }))
         };
         self.hubs[..length].iter().flat_map(homes).collect()
     }
 
     pub fn recall_homes(&mut self, homes: &[Home]) {
-        homes.iter().rev().for_each(|home| self.learn_home(home, None));
+        for of_one_hub in homes.chunk_by(|one, other| one.name == other.name).rev() {
+            let mut of_one_hub = of_one_hub.iter().rev();
+            of_one_hub.next().into_iter().for_each(|home| self.learn_home(home, None));
+            if self.hubs.first().is_some_and(|hub| hub.given.is_some())
+                && let Some(home) = of_one_hub.next()
+            {
+                self.learn_home(home, None);
+                self.hubs[0].former = None;
+            }
+            of_one_hub.for_each(|home| self.learn_home(home, None));
+        }
     }
 
-    /// Puts the home first. An address that the depot was started with outranks the fleet's. One that works is changed only
-    /// on that hub's own word.
+    /// Puts the home first. An address that the depot was started with outranks the fleet's, unless it has been the fleet's. One that
+    /// works is changed only on that hub's own word.
     fn learn_home(&mut self, home: &Home, told_on: Option<Conn>) {
         let known = self.hubs.iter().position(|hub| hub.route.name == home.name);
         let address = home.address.as_ref().filter(|address| home.name.len() + address.len() <= LONGEST_ROUTE);
-        if let Some((known, address)) = known.filter(|&known| self.hubs[known].is_learned).zip(address) {
+        if let Some(hub) = known.map(|known| &mut self.hubs[known]).filter(|hub| !hub.follows_the_fleet()) {
+            hub.given = address.filter(|&address| *address == hub.route.address).cloned();
+        }
+        if let Some((known, address)) = known.filter(|&known| self.hubs[known].follows_the_fleet()).zip(address) {
             let mut open = self.links.iter().filter(|(_, link)| link.hub == known && link.stage == Stage::Open);
             if open.all(|(&conn, _)| Some(conn) == told_on) {
                 let Hub { route, former, .. } = &mut self.hubs[known];
@@ -663,7 +679,12 @@ impl Hub {
             not_before: Mono::LONG_AGO,
             has_hung_up: false,
             is_learned: false,
+            given: None,
         }
+    }
+
+    fn follows_the_fleet(&self) -> bool {
+        self.is_learned || self.given.is_some()
     }
 }
 
@@ -753,6 +774,32 @@ mod tests {
         assert_eq!(addresses, ["new", "old"]);
         restarted.connected(Mono::ZERO, conns[0], None, false, &mut out);
         assert_eq!(restarted.homes(), [Home { name: "h1".into(), address: Some("new".into()) }]);
+    }
+
+    #[test]
+    fn an_address_that_was_given_follows_the_fleet_once_it_has_been_the_fleets() {
+        let start =
+            |address: &str| Parents::new(1, vec![Route { name: "h".into(), address: address.into() }], Mono::NEVER);
+        let restart = |address, last: &Parents| {
+            let mut parents = start(address);
+            parents.recall_homes(&last.homes());
+            parents
+        };
+        let dialled = |it: &Parents| (it.hubs[0].route.address.clone(), it.hubs[0].former.clone());
+        let (mut parents, mut out) = (start("first"), Outbox::default());
+        let mut hear = |address: &str| {
+            parents = restart("first", &parents);
+            parents.learn_home(&Home { name: "h".into(), address: Some(address.into()) }, None);
+            let heard = dialled(&restart("first", &parents));
+            assert_eq!(dialled(&restart("proxy", &parents)), ("proxy".into(), None));
+            parents.dial(Mono::ZERO, 0, &mut out);
+            parents.connected(Mono::ZERO, *parents.links.keys().next().unwrap(), None, false, &mut out);
+            assert_eq!(dialled(&restart("first", &parents)), (address.into(), None));
+            heard
+        };
+        assert_eq!(hear("first"), ("first".into(), None));
+        assert_eq!(hear("second"), ("second".into(), Some("first".into())));
+        assert_eq!(hear("third"), ("third".into(), Some("second".into())));
     }
 
     #[test]

@@ -64,6 +64,6 @@ pub use self::state::excursions::{
 pub use self::state::last_reports::LastReport;
 pub use self::state::paging::{Delivered, Notice};
 pub use self::state::registry::RegistryChange;
-pub use self::state::restore::Testimony;
+pub use self::state::restore::{Purpose, Testimony};
 pub use self::state::upgrade::WayBack;
 pub use self::state::{SnapshotError, State};

@@ -47,11 +47,9 @@ pub fn recorded_revocations(snapshot: &[u8]) -> bool {
     release_of(snapshot).is_none_or(|release| release >= Release::V0_3)
 }
 
-/// The earlier release went on answering for a while after its last backup, and an upgrade must not take `version` back.
 pub fn state_of_backup(snapshot: &[u8], now: Time) -> Result<State, Error> {
     let mut state = state(snapshot)?;
     if let Some(release) = release_of(snapshot) {
-        state.skip_unrecorded_versions();
         allow_any_unsigned_copies(&mut state, release, now);
         if release < Release::V0_5 {
             state.expect_unsigned_leads();

@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use tiertrack_root::vault::{Earlier, Name, Shelf, replay};
 use tiertrack_root::{Selection, State};
 
-use super::{state, state_of_folder};
+use super::{EarlierVault, state, state_of_folder};
 
 /// The state that this release replays, and the one that was recorded.
 fn replayed_and_recorded(file: &Path) -> [State; 2] {
@@ -78,4 +79,33 @@ fn the_recorded_logs_have_something_of_each_kind_to_compare() {
 #[test]
 fn roots_of_release_0_5_that_were_waiting_after_a_restore_begin_an_epoch() {
     assert!(replayed_and_recorded(&logs().join("0.5.0/waiting")).iter().all(State::awaits_an_operator));
+}
+
+struct Folder(PathBuf);
+
+impl Shelf for Folder {
+    fn read(&mut self, names: &[Name]) -> Result<Vec<Vec<u8>>, String> {
+        Ok(names.iter().map(|name| fs::read(self.0.join(name.to_string())).unwrap()).collect())
+    }
+
+    fn earlier(&self) -> Option<&'static dyn Earlier> {
+        Some(&EarlierVault)
+    }
+}
+
+/// The program of 0.6.0 wrote it, and was killed. Its one state is from the founding. The figures are from that root's last answers.
+#[test]
+fn the_vault_of_roots_of_0_6_that_crashed_replays_to_all_that_they_had_shown() {
+    let folder = logs().with_file_name("vaults").join("0.6.0");
+    let name = |file: &PathBuf| Name::parse(file.strip_prefix(&folder).unwrap().to_str().unwrap()).unwrap();
+    let names = Vec::from_iter(files_in(&folder).iter().map(name));
+    let (state, is_whole) = replay(&names, &mut Folder(folder), &Default::default()).unwrap().unwrap();
+    assert!(is_whole && !state.is_as_release_0_6() && state.version() >= 100);
+    assert_eq!(Some(state.vault_position()), names.iter().map(|name| name.end()).max());
+    let covered = [0, 1].map(|depot| (state.cursor(depot).time, state.cursor(depot).readings));
+    assert_eq!(covered, [(1_799_615_980_713, 13), (1_799_615_979_390, 21)]);
+    assert!(state.is_revoked(77) && state.tokens().any(|(name, _)| name == "screen") && state.catalog().version == 3);
+    let shown = shown(&state).join("\n");
+    let excursion = "excursion 1799615967678-0-0-r248b3fe9 (1799615967678, Some(1799615975737), false)";
+    assert!([excursion, "shut the door", "row top"].iter().all(|it| shown.contains(it)), "{shown}");
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::history::{Act, Entry};
-use tiertrack_query::{Catalog, FleetDiff, Shared, Version};
+use tiertrack_query::{Branch, Catalog, FleetDiff, Shared, Version};
 
 use super::{SNAPSHOT_VERSION, SnapshotError, State};
 
@@ -11,6 +11,8 @@ pub struct CatalogCopy {
     /// Names the history that its versions are of. A restore keeps it.
     pub network: u64,
     pub catalog: Shared<Catalog>,
+    /// The restore id of the roots that give out the next version.
+    branch: u64,
     /// What each version has changed, since the one that was asked about.
     pub changes: Vec<(Version, Item)>,
 }
@@ -28,7 +30,7 @@ pub enum Item {
 }
 
 impl Item {
-    pub fn all_in(diff: &FleetDiff) -> impl Iterator<Item = Item> {
+    fn all_in(diff: &FleetDiff) -> impl Iterator<Item = Item> {
         let rows = diff.nodes().cloned().map(Item::Node).chain(diff.sensors().cloned().map(Item::Sensor));
         let mappings = (!diff.mappings_changed.is_empty()).then_some(Item::Mappings);
         rows.chain(diff.columns().cloned().map(Item::Column)).chain(mappings)
@@ -50,6 +52,19 @@ impl Item {
 }
 
 impl CatalogCopy {
+    /// The branches of its versions, and that of the next. Two copies mean the same by a version until these differ.
+    pub fn branches(&self) -> impl Iterator<Item = Branch> {
+        let (known, next) = (&self.catalog.branches, Branch { id: self.branch, after: self.catalog.version });
+        known.iter().copied().chain(known.last().is_none_or(|last| last.id != next.id).then_some(next))
+    }
+
+    /// What a difference would change. A column that goes, perhaps to come back under another name, takes every row's text with it.
+    pub fn items_in(&self, diff: &FleetDiff) -> impl Iterator<Item = Item> {
+        let is_lost =
+            |item: &&Item| !diff.columns_dropped.is_empty() && matches!(item, Item::Node(_) | Item::Sensor(_));
+        Item::all_in(diff).chain(self.changes.iter().map(|it| &it.1).filter(is_lost).cloned())
+    }
+
     pub fn from_bytes(bytes: &[u8]) -> Result<CatalogCopy, SnapshotError> {
         match postcard::take_from_bytes(bytes)? {
             (SNAPSHOT_VERSION, rest) => Ok(postcard::from_bytes(rest)?),
@@ -61,13 +76,13 @@ impl CatalogCopy {
 impl State {
     /// Makes the bytes of a [`CatalogCopy`] of this moment, later.
     pub fn copy_catalog(&self, since: Option<Version>) -> impl FnOnce() -> Vec<u8> + Send + use<> {
-        let (catalog, history) = (self.catalog.clone(), self.history.clone());
+        let (catalog, history, branch) = (self.catalog.clone(), self.history.clone(), self.restore_id);
         move || {
             let entries = history.own.changes().rev().flatten();
             let later = entries.take_while(|entry| since.is_some_and(|since| entry.version > since));
             let items = |Entry { version, act, .. }| Item::changed_by(act).into_iter().map(move |item| (version, item));
             let (network, changes) = (history.own.head().first, later.flat_map(items).collect());
-            let copy = CatalogCopy { network, catalog, changes };
+            let copy = CatalogCopy { network, catalog, branch, changes };
             postcard::to_extend(&copy, vec![SNAPSHOT_VERSION]).expect("a catalog can be serialised")
         }
     }

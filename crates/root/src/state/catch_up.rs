@@ -31,7 +31,7 @@ pub struct Reached {
 pub(super) struct CatchUp {
     /// Empty once the wait is over.
     reached: BTreeMap<DepotId, Reached>,
-    /// Each of those depots' `reset_at`, as the wait began.
+    /// The `reset_at` of each of those that was expected to report, as the wait began.
     resets: BTreeMap<DepotId, Option<Time>>,
     /// Since when only rows have been waited for.
     covered_at: Option<Mono>,
@@ -91,11 +91,6 @@ impl State {
         });
     }
 
-    /// Passes over more commands than the roots of 40 hubs apply in a day, at under 100 a second.
-    pub fn skip_unrecorded_versions(&mut self) {
-        self.version = self.version.saturating_add(1 << 24);
-    }
-
     fn pass_over(&mut self) -> Outcome {
         self.version += 1;
         Outcome::Done
@@ -109,6 +104,8 @@ impl State {
         self.catch_up.left_out.clear();
         reached.retain(|&depot, &mut it| !self.has_reached(depot, it));
         self.catch_up.reached = reached;
+        let gone = Vec::from_iter(self.catch_up.resets.keys().copied().filter(|&depot| !self.is_expected(depot)));
+        gone.iter().for_each(|depot| _ = self.catch_up.resets.remove(depot));
         self.review_catch_up();
     }
 
@@ -127,16 +124,25 @@ impl State {
 
     /// The names of the depots that have yet to send again all that had been covered, while answers are withheld for that.
     pub fn depots_to_catch_up(&self) -> impl Iterator<Item = &str> {
-        let behind = self.catch_up.reached.iter().filter(|&(&depot, &reached)| !self.has_reached(depot, reached));
+        let behind = self
+            .catch_up
+            .reached
+            .iter()
+            .filter(|&(&depot, &to)| self.is_awaited(depot) && !self.has_reached(depot, to));
         let count = if self.awaits_an_operator() { self.depots.len() as DepotId } else { 0 };
-        let unheard = (0..count).filter(|&depot| self.cursor(depot).is_restored);
-        let awaited = behind.map(|it| *it.0).chain(unheard).filter(|&depot| self.is_expected(depot));
+        let unheard = (0..count).filter(|&depot| self.cursor(depot).is_restored && self.is_expected(depot));
+        let awaited = behind.map(|it| *it.0).chain(unheard);
         awaited.map(|depot| self.catalog.depots[depot as usize].name.as_str())
     }
 
     /// Whether a depot is neither retired nor revoked.
     fn is_expected(&self, depot: DepotId) -> bool {
         self.catalog.depots[depot as usize].retired_at.is_none() && !self.is_shut_out(depot)
+    }
+
+    /// One that is retired or revoked during the wait still is, since what it had counted would leave the answers.
+    fn is_awaited(&self, depot: DepotId) -> bool {
+        self.catch_up.resets.contains_key(&depot) && (!self.is_as_release_0_6 || self.is_expected(depot))
     }
 
     /// Gives up the wait, so that coverage moves back.
@@ -175,7 +181,7 @@ impl State {
         self.holds.keys().filter_map(|key| self.holds.get(key)).any(|(_, coverage)| {
             let covered_to = |depot: DepotId| coverage.get(depot as usize).map_or(-1, |it| it.time);
             let mut reached = self.catch_up.reached.iter();
-            reached.any(|(&depot, reached)| covered_to(depot) < reached.covered_to && self.is_expected(depot))
+            reached.any(|(&depot, reached)| covered_to(depot) < reached.covered_to && self.is_awaited(depot))
         })
     }
 }

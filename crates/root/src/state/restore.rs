@@ -7,6 +7,7 @@
 //! Roots cannot tell a whole vault from one with a gap, nor a first founding from a later one. But each hub names its history when it
 //! links, and one that has a signed block which the roots lack proves an epoch. It keeps that history until an operator has chosen.
 
+mod epoch;
 mod outsiders;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::HISTORY_RETRY;
 use tiertrack_query::{HubId, Problems, Time};
 
+pub use self::epoch::Purpose;
 use self::outsiders::Outsider;
 pub use self::outsiders::Proof;
 use super::State;
@@ -119,65 +121,6 @@ impl Restore {
 }
 
 impl State {
-    /// Marks a state from a backup as having parted from all that followed it. `restore_id` is random. Then call [`State::roll_forward`],
-    /// and [`State::declare_epoch`] or [`State::note_upgrade`].
-    pub fn branch(&mut self, restore_id: u64) {
-        self.vault.note_restore();
-        self.part_from_the_past(restore_id);
-    }
-
-    fn part_from_the_past(&mut self, restore_id: u64) {
-        let origin = Origin::Epoch { blocks: self.history().whole().len(), is_accepted: true };
-        (self.restore_id, self.restore) = (restore_id, Restore { origin, ..Restore::default() });
-        self.clock.is_unbroken = false;
-        self.budget.forget();
-        self.registry.moves.note_restore();
-        self.alarms.note_restore();
-        self.catch_up.end();
-        self.mark_cursors_restored(0);
-    }
-
-    /// For the last state of roots that were stopped to be upgraded. It lacks nothing, and no vault has a later one.
-    pub fn note_upgrade(&mut self) {
-        (self.restore.origin, self.vault) = (Origin::Upgrade, Default::default());
-    }
-
-    /// From now on no answer is given, until [`State::accept_epoch`].
-    pub fn declare_epoch(&mut self, time: Time, why: &str) {
-        self.restore.origin = Origin::Epoch { blocks: self.history().whole().len(), is_accepted: false };
-        self.end_wait();
-        self.pass_unknown_versions(time);
-        self.access.record(AuditEntry { time, who: "the roots".into(), what: format!("began an epoch: {why}") });
-        self.disown_vaults(time);
-    }
-
-    /// The same for a state that had been taken for whole. `more` may make again what a root's file has.
-    pub(crate) fn turn_into_epoch(&mut self, restore_id: u64, time: Time, why: &str, more: impl FnOnce(&mut State)) {
-        tracing::warn!("beginning an epoch: {why}");
-        let is_accepted = self.restore.wait == Wait::MostHubs { accepts_an_epoch: true };
-        (0..self.hubs.len() as HubId).for_each(|hub| self.disconnect(hub));
-        self.vault.note_epoch();
-        let witnesses = self.restore.witnesses.take();
-        self.part_from_the_past(restore_id);
-        self.restore.witnesses = witnesses;
-        more(self);
-        self.declare_epoch(time, why);
-        if is_accepted {
-            self.accept_epoch("restore".into(), time);
-        }
-    }
-
-    pub fn awaits_an_operator(&self) -> bool {
-        matches!(self.restore.origin, Origin::Epoch { is_accepted: false, .. })
-    }
-
-    pub fn accept_epoch(&mut self, who: String, time: Time) {
-        if let Origin::Epoch { is_accepted: is_accepted @ false, .. } = &mut self.restore.origin {
-            *is_accepted = true;
-            self.access.record(AuditEntry { time, who, what: "accepted the epoch, and let coverage go back".into() });
-        }
-    }
-
     /// Call once the vault has been replayed. What hubs had shown the lost roots says nothing of the vault.
     pub(super) fn await_most_hubs(&mut self, accepts_an_epoch: bool) {
         let Restore { origin, have_more, outsiders, witnesses, put_off, .. } = std::mem::take(&mut self.restore);
@@ -479,14 +422,6 @@ impl State {
     pub(super) fn hear_of_longer_file(&mut self, file: Head) {
         if self.restore.origin != Origin::Folder || self.restore.was_loaded {
             self.takes_proof(file.last, "a root has more of the catalog's history than the others");
-        }
-    }
-
-    /// Lost roots may have shown later versions, but none has ever applied a command for each microsecond since 1970.
-    pub(super) fn pass_unknown_versions(&mut self, time: Time) {
-        match (time.max(0) as u64).saturating_mul(1000).min(1 << 52) {
-            microseconds if microseconds > self.version => self.version = microseconds,
-            _ => self.skip_unrecorded_versions(),
         }
     }
 }

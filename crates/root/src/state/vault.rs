@@ -117,8 +117,21 @@ impl VaultRecord {
         // What it has applied since a load is no reason to prefer it to the vault.
         let position = if self.is_loaded() { Position { group: 1, ..Position::default() } } else { self.position };
         let (standing, writer) = (Standing::Unread, self.writer);
-        let (was_used, blank) = (self.was_used, VaultRecord::default());
-        *self = VaultRecord { standing, position, writer, is_heir: true, was_used, ..blank };
+        let VaultRecord { was_used, former_groups, .. } = std::mem::take(self);
+        *self =
+            VaultRecord { standing, position, writer, is_heir: true, was_used, former_groups, ..Default::default() };
+    }
+
+    /// The new roots may take over what the old ones wrote, and nothing else.
+    pub fn note_upgrade(&mut self) {
+        let VaultRecord { was_used, mut former_groups, writer: (group, _), .. } = std::mem::take(self);
+        former_groups.extend((group > 0).then_some(group));
+        *self = VaultRecord { was_used, former_groups, ..Default::default() };
+    }
+
+    /// This state is to take the place of one that the vault may have whole.
+    pub fn note_unshipped_state(&mut self) {
+        self.standing = if self.standing == Standing::Whole { Standing::Behind } else { self.standing };
     }
 
     pub fn note_use(&mut self) {
@@ -237,7 +250,7 @@ impl State {
 
     fn leave_the_vault(&mut self, standing: Standing) {
         self.vault.standing = standing;
-        self.record(self.entry(String::new(), self.ticked_at.unwrap_or(0), Act::Unshipped));
+        self.leave_earlier_states_behind(self.ticked_at.unwrap_or(0));
         self.give_up_awaiting_the_vault();
         self.review_restore();
     }
@@ -245,8 +258,13 @@ impl State {
     /// Call as an epoch begins. No vault from before it may pass for whole.
     pub(super) fn disown_vaults(&mut self, time: Time) {
         if self.vault.was_used {
-            self.record(self.entry(String::new(), time, Act::Unshipped));
+            self.leave_earlier_states_behind(time);
         }
+    }
+
+    /// Every root and hub will have this entry, and no earlier backup or vault has. So none of those can pass for the last state.
+    pub(super) fn leave_earlier_states_behind(&mut self, time: Time) {
+        self.record(self.entry(String::new(), time, Act::Unshipped));
     }
 
     pub(super) fn take_part_of_state(&mut self, number: usize, is_last: bool, bytes: Arc<[u8]>) {

@@ -41,6 +41,25 @@ pub struct Heir {
     disk: Disk,
     /// The root's own file of the catalog's history.
     file: History,
+    /// For the state of an upgrade, which should be the last.
+    upgraded: Option<Extent>,
+}
+
+/// How far a state has got in all that users see.
+struct Extent {
+    history: History,
+    covered_to: Vec<Time>,
+}
+
+impl Extent {
+    fn of(state: &State) -> Extent {
+        let covered_to = state.catalog().depot_ids().into_iter().map(|depot| state.cursor(depot).time).collect();
+        Extent { history: state.history().clone(), covered_to }
+    }
+
+    fn includes(&self, other: &Extent) -> bool {
+        self.history.has(other.history.head()) && self.covered_to.iter().zip(&other.covered_to).all(|it| it.0 >= it.1)
+    }
 }
 
 /// What is known of the disk that a state is from.
@@ -83,6 +102,7 @@ impl Heir {
             revocations: state.revocations(),
             accepts_an_epoch: state.vault() == Standing::Unread && !state.awaits_an_operator(),
             file: History::default(),
+            upgraded: state.is_an_untried_upgrade().then(|| Extent::of(state)),
         }
     }
 
@@ -117,7 +137,7 @@ impl Heir {
             Some(Standing::Whole) => {
                 contents.end().writer() > self.writer || of_last_leader.count() > unapplied || has_later_state
             }
-            _ => self.needs_the_vault() && contents.end() > Position::default(),
+            _ => (self.needs_the_vault() || self.upgraded.is_some()) && contents.end() > Position::default(),
         }
     }
 
@@ -217,7 +237,9 @@ impl Heir {
         let lacks_some = file.first == own.first && !state.history().has(file);
         // The roots had been shown a longer history, and an operator has chosen that.
         let is_given_up = lacks_some && !self.file.has(own) && state.bars_changes() && self.needs_the_vault();
-        if is_anothers || is_older || is_given_up || self.is_mistaken(&state) {
+        // The old roots ticked on after an upgrade's backup. To load that would only make answers wait for hubs.
+        let adds_nothing = self.upgraded.as_ref().is_some_and(|own| own.includes(&Extent::of(&state)));
+        if is_anothers || is_older || adds_nothing || is_given_up || self.is_mistaken(&state) {
             return Ok(None);
         }
         let hashes = self.tokens.iter().map(|it| it.1.hash);

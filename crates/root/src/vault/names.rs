@@ -77,9 +77,9 @@ impl Name {
         to
     }
 
-    /// The older of the last two states, which serves if the newer is damaged. Nothing before it is ever read.
+    /// The older of the last two states, which serves if the newer is damaged, or the only one. Nothing before it is ever read.
     pub fn oldest_kept(names: &[Name]) -> Option<Position> {
-        Contents::new(names).oldest_kept()
+        Contents::new(names).states().take(2).last()
     }
 
     /// Whether it is of no use once the vault has this state and a later one.
@@ -147,13 +147,11 @@ impl Contents {
         }
     }
 
-    fn oldest_kept(&self) -> Option<Position> {
-        self.states().nth(1)
-    }
-
     /// The oldest state that is kept, if there is anything before it.
     pub fn due_for_trimming(&self) -> Option<Position> {
-        self.oldest_kept().filter(|kept| self.states.first() != Some(kept) || self.log.range(..=kept).next().is_some())
+        self.states()
+            .nth(1)
+            .filter(|kept| self.states.first() != Some(kept) || self.log.range(..=kept).next().is_some())
     }
 }
 

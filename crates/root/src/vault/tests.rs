@@ -9,7 +9,7 @@ use tiertrack_protocol::time::Mono;
 use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub};
 
 use super::*;
-use crate::{Change, Command, Forwarded, LeaderClock, LinkEvent, State, Testimony};
+use crate::{Change, Command, Forwarded, LeaderClock, LinkEvent, Purpose, State, Testimony};
 
 #[derive(Clone, Default)]
 struct Store(BTreeMap<Name, Vec<u8>>);
@@ -450,4 +450,35 @@ fn what_other_roots_write_before_they_notice_that_the_vault_is_not_theirs_is_pas
     assert!(mistaken.store.0.len() > real.store.0.len() && mistaken.state.vault_failure().is_some());
     let (loaded, is_whole) = mistaken.store.load().unwrap();
     assert!(is_whole && loaded.snapshot() == real.store.load().unwrap().0.snapshot());
+}
+
+fn upgraded(backup: &State) -> State {
+    let mut state = copy(backup);
+    assert!(!state.go_on_from_backup(Purpose::Upgrade { may_be_early: true }, backup.history(), 3, 9));
+    state
+}
+
+#[test]
+fn roots_that_are_upgraded_by_a_backup_take_their_vault_over_once_a_hub_has_linked() {
+    let mut old = Rig::whole(5);
+    let backup = copy(&old.state);
+    old.run(3000);
+    let mut new = Rig::new(inherit(upgraded(&backup), &old.store), old.store.clone(), 5);
+    new.run(3000);
+    assert!(!new.state.withholds_answers() && new.store.0 == old.store.0);
+    new.link_hub(false);
+    new.run(30_000);
+    assert_eq!(new.state.vault(), Standing::Whole);
+    new.check();
+}
+
+#[test]
+fn an_upgrades_backup_yields_to_a_vault_that_has_more() {
+    let mut old = Rig::whole(5);
+    let backup = copy(&old.state);
+    let revoke = Change::RevokeCertificate { serial: 77 };
+    old.shipper.push(Command::Admin { who: "ann".into(), time: 2, change: revoke }, None);
+    old.run(3000);
+    let state = inherit(upgraded(&backup), &old.store);
+    assert!(state.is_revoked(77) && state.is_resuming());
 }

@@ -233,7 +233,10 @@ impl Identity {
     /// The same, offering these protocols.
     pub fn client_speaking(&self, role: Role, name: &str, protocols: Vec<Vec<u8>>) -> Arc<ClientConfig> {
         let mut loaded = self.current();
-        let expect = self.expect(&loaded, &[role], Some(name.into()), Leniency::None);
+        // Roots whose certificates have all ended must be able to renew one another.
+        let is_renewing = (loaded.holder.role, role) == (Role::Root, Role::Root) && protocols == [protocols::ENROLMENT];
+        let leniency = if is_renewing { Leniency::Expired } else { Leniency::None };
+        let expect = self.expect(&loaded, &[role], Some(name.into()), leniency);
         // What hubs send to roots is metered, and roots have the issuer's certificate already.
         if (loaded.holder.role, role) == (Role::Hub, Role::Root) {
             loaded.key.cert.truncate(1);

@@ -129,6 +129,38 @@ fn a_whole_network_that_was_off_past_its_end_comes_back() {
 }
 
 #[test]
+fn a_root_that_was_off_past_its_end_makes_a_majority_with_one_other() {
+    let mut network = start("20s", "3");
+    network.await_value("total", network.log("d1", "t1", 5.0));
+    network.kill("r2");
+    until("it has expired", || !is_valid(&network, "r2"));
+    network.await_value("total", now());
+    network.kill("r3");
+    network.restart("r2");
+    assert_eq!(network.await_value("total", network.log("d3", "t3", 1.0)), Some(6.0));
+}
+
+#[test]
+fn roots_that_are_restored_with_certificates_that_have_all_ended_renew_one_another() {
+    let (mut network, roots) = (start("20s", "3"), ["r1", "r2", "r3"]);
+    let file = |network: &Network, root| network.node(root).tls.join("cert.pem");
+    let first = roots.map(|root| (fs::read(file(&network, root)).unwrap(), certificate(&network, root).expires));
+    until("those have ended", || first.iter().all(|it| it.1 * 1000 < now()));
+    network.await_value("total", network.log("d1", "t1", 5.0));
+    until("there is a backup", || network.cli("r1", &["backup", "saved"]).status.success());
+    for (root, (pem, _)) in roots.into_iter().zip(first) {
+        network.wipe(root);
+        fs::remove_file(network.node(root).tls.join("witness")).ok();
+        fs::write(file(&network, root), pem).unwrap();
+    }
+    let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
+    let options = ["--name", "r1", "--data", data, "--tls", tls, "--let-coverage-go-back"];
+    succeeded(network.cli("r1", &[&["restore", "saved"], &options[..]].concat()));
+    roots.into_iter().for_each(|root| network.restart(root));
+    assert_eq!(network.await_value("total", network.log("d3", "t3", 1.0)), Some(6.0));
+}
+
+#[test]
 fn certificates_last_long_enough_for_the_whole_fleet_to_renew_within_its_budget() {
     let fleet = |folder: &std::path::Path| {
         write_fleet(folder);

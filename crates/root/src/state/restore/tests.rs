@@ -6,7 +6,7 @@ use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, RuleText};
 
 use super::*;
 use crate::vault::VaultStep;
-use crate::{Command, Forwarded, LinkEvent};
+use crate::{Command, Forwarded, LinkEvent, Reached, RegistryChange};
 
 const ROOT_KEY: u64 = 30;
 
@@ -44,9 +44,7 @@ fn backup_and_lost() -> [State; 2] {
 }
 
 fn restored(mut state: State, file: &History) -> State {
-    state.branch(9);
-    state.roll_forward(file);
-    state.declare_epoch(5000, "it is a test");
+    assert!(state.go_on_from_backup(Purpose::Restore, file, 9, 5000));
     state
 }
 
@@ -190,4 +188,74 @@ fn no_token_is_taken_until_most_roots_or_most_hubs_have_shown_their_revocations(
         link(&mut state, hub, history);
     }
     assert!(!by_roots.awaits_witnesses() && !state.awaits_witnesses() && state.is_revoked(77));
+}
+
+const UPGRADE: Purpose = Purpose::Upgrade { may_be_early: false };
+
+#[test]
+fn the_backup_of_an_upgrade_passes_for_the_last_state_only_once() {
+    let [mut first, mut again, mut elsewhere] = [(); 3].map(|()| after([founding(1)]));
+    let file = first.history().clone();
+    assert!(!first.go_on_from_backup(UPGRADE, &file, 7, 5000) && !first.withholds_answers());
+    assert!(again.go_on_from_backup(UPGRADE, first.history(), 8, 6000) && again.awaits_an_operator());
+
+    assert!(!elsewhere.go_on_from_backup(UPGRADE, &History::default(), 9, 6000));
+    link(&mut elsewhere, 0, first.history());
+    assert!(elsewhere.awaits_an_operator() && elsewhere.version > first.version);
+}
+
+#[test]
+fn an_upgrade_asks_each_hub_whether_the_old_roots_went_on_with_it() {
+    let mut state = after([founding(1)]);
+    let version = state.version;
+    state.go_on_from_backup(UPGRADE, &History::default(), 7, 5000);
+    assert_eq!(state.known_to(2), Some(version));
+}
+
+#[test]
+fn an_old_disk_begins_an_epoch_with_all_that_the_roots_own_file_has() {
+    for has_had_an_epoch in [false, true] {
+        let mut lost = after([founding(1)]);
+        if has_had_an_epoch {
+            lost = restored(lost, &History::default());
+            change(&mut lost, Change::CallItARestore);
+            let history = lost.history().clone();
+            link(&mut lost, 0, &history);
+        }
+        let mut state = State::restore(&lost.snapshot()).unwrap();
+        assert!(state.epoch_shown_by(lost.history(), false, 5, 9000).is_empty());
+        put_rule(&mut lost, "later");
+        state.epoch_shown_by(lost.history(), false, 5, 9000).into_iter().for_each(|part| drop(state.apply(part)));
+        assert!(
+            state.catalog.rules.named("later").is_some() && state.awaits_an_operator() && state.version > lost.version
+        );
+        assert!(state.epoch_shown_by(lost.history(), false, 5, 9000).is_empty());
+    }
+}
+
+#[test]
+fn an_epoch_that_follows_a_load_ends_invitations_and_leaves_the_version_at_the_time() {
+    let [mut state, lost] = backup_and_lost();
+    let invite =
+        RegistryChange::Invite { who: "ann".into(), time: 2, depot: "d".into(), key: [1; 32], expires_at: 9000 };
+    state.apply(Command::Registry(invite));
+    let mut state = loaded(state);
+    assert!(state.check_invitation(5000, "d", [1; 32], 4).is_ok());
+    link(&mut state, 0, lost.history());
+    assert!(state.awaits_an_operator() && state.check_invitation(5000, "d", [1; 32], 4).is_err());
+    assert!(restored(after([founding(1)]), lost.history()).version + 1000 > state.version);
+}
+
+#[test]
+fn a_depot_that_is_retired_while_a_migration_awaits_it_is_still_awaited() {
+    let mut state = after([founding(1)]);
+    state.await_depots([(0, Reached { covered_to: 1000, archived_to: -1 })].into());
+    let hubs = ["h0", "h1", "h2"].map(|name| FleetHub { name: name.into(), address: None }).into();
+    let depots = vec![FleetDepot { name: "other".into(), hub: "h0".into(), labels: Vec::new() }];
+    let without = Fleet { hubs, depots, ..Fleet::default() };
+    assert!(matches!(change(&mut state, Change::ApplyFleet(without.into())), Outcome::Fleet(_)));
+    state.review_catch_up();
+    assert!(state.withholds_answers() && state.depots_to_catch_up().eq(["d"]));
+    change(&mut state, Change::CallItARestore);
+    assert!(!state.is_catching_up());
 }

@@ -77,7 +77,7 @@ impl Vouching {
 
 impl State {
     /// Call before the version moves on. A hub that has not answered an earlier question can have been told of nothing since.
-    pub(super) fn note_known_version(&mut self) {
+    pub(in crate::state) fn note_known_version(&mut self) {
         let known_to = &mut self.vault.vouching.known_to;
         (0..self.hubs.len() as HubId).for_each(|hub| _ = known_to.entry(hub).or_insert(self.version));
     }

@@ -72,12 +72,15 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             (dir, yes, dry_run, queries, rules, why, client)
         }
     };
-    let (written, exported) = (WrittenFleet::read(&dir)?, Exported::read(&dir)?);
+    let (written, mut exported) = (WrittenFleet::read(&dir)?, Exported::read(&dir)?);
     let (queries_in_file, rules_in_file) = load_queries_and_rules(&dir)?;
     ensure!(!rules || rules_in_file.is_some(), "{} has no rules.toml", dir.display());
     let client = client.connect()?.because(why.reason);
     // This comes first, so that its version is no later than what is compared.
-    let running = fetch(&client, exported.as_ref())?;
+    let mut running = fetch(&client, exported.as_ref())?;
+    if exported.as_mut().is_some_and(|it| it.go_back_to_what_is_shared(&running)) {
+        running = fetch(&client, exported.as_ref())?;
+    }
     let (mut queries_then, _) = Edits::running::<QueryText>(&client, "queries")?;
     let (mut rules_then, running_warnings) = Edits::running::<RuleText>(&client, "rules")?;
     let files = [
@@ -88,7 +91,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     let difference = written.compare(&running.catalog, (&queries_then, &rules_then), has_edits)?;
     let (planned, mut exported) = (difference.diff.clone(), exported.filter(|it| it.is_of(&running)));
     let edited = files[0].wanted().map(Item::Query).chain(files[1].wanted().map(Item::Rule));
-    exported.as_ref().map_or(Ok(()), |it| it.check(&dir, &running, Item::all_in(&planned).chain(edited)))?;
+    exported.as_ref().map_or(Ok(()), |it| it.check(&dir, &running, running.items_in(&planned).chain(edited)))?;
     closing::check(&planned)?;
     let is_idle = planned.is_empty() && !has_edits;
     let warnings = if is_idle { &running_warnings } else { &difference.warnings };
@@ -150,7 +153,7 @@ fn send(
             outcome => return Ok(from_value(outcome?)?),
         }
         difference = WrittenFleet::read(dir)?.compare(&running.catalog, (&BTreeMap::new(), &BTreeMap::new()), false)?;
-        exported.map_or(Ok(()), |it| it.check(dir, &running, Item::all_in(&difference.diff)))?;
+        exported.map_or(Ok(()), |it| it.check(dir, &running, running.items_in(&difference.diff)))?;
     }
     unreachable!("the last attempt returns")
 }

@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use ring::digest::{SHA256, digest};
 use tiertrack_protocol::history::{History, Revocations};
 use tiertrack_protocol::{Role as TokenRole, Token};
-use tiertrack_root::{Change, Outcome, State, TokenEntry};
+use tiertrack_root::{Change, Outcome, Purpose, State, TokenEntry};
 
 use crate::daemon::history_file::HistoryFile;
 use crate::files::{self, Readers};
@@ -77,16 +77,14 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let unusable = || format!("cannot use {}", args.file.display());
     let backup = fs::read(&args.file).with_context(unusable)?;
     let mut state = open(&backup).with_context(unusable)?;
-    let is_last = args.is_upgrade && (args.let_coverage_go_back || !state.has_a_linked_hub());
-    state.branch(rand::random());
     let (snapshot, file) = (&backup[HEADING.len() + 32..], HistoryFile::open(&args.tls)?.1);
     let (revoked, has_record) = recorded_revocations(&state, snapshot, &file, &args.tls)?;
-    let (is_last, time) = (!state.roll_forward(&file) && is_last, crate::clock::now().wall.to_time());
-    if is_last {
-        state.note_upgrade();
-    } else {
-        state.declare_epoch(time, "the roots have been restored from a backup");
-    }
+    let (invited, time) = (state.end_invitations(), crate::clock::now().wall.to_time());
+    let purpose = match args.is_upgrade {
+        true => Purpose::Upgrade { may_be_early: args.let_coverage_go_back },
+        false => Purpose::Restore,
+    };
+    let is_last = !state.go_on_from_backup(purpose, &file, rand::random(), time);
     if args.let_coverage_go_back {
         state.accept_epoch("restore".to_owned(), time);
     } else if args.is_upgrade && !is_last {
@@ -112,6 +110,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     give_to_owner_of(&args.tls, existing.added().chain(beside_keys))
         .context("cannot give the files to the root's user")?;
     notes.iter().for_each(|note| eprintln!("{note}"));
+    invited.iter().for_each(|depot| eprintln!("the invitation for {depot} has ended, since it may have been used"));
     println!("restored version {version}; start {} as usual, then the other roots on empty disks", args.name);
     Ok(())
 }
@@ -157,7 +156,7 @@ fn recorded_revocations(state: &State, snapshot: &[u8], own: &History, tls: &Pat
     Ok((own.revocations().with(earlier), has_earlier || founded_at == of_backup))
 }
 
-/// Ends what has been revoked or used since the backup, or may have been. Gives the new token if any, and what to tell the operator.
+/// Ends what has been revoked since the backup, or may have been. Gives the new token if any, and what to tell the operator.
 fn keep_revoked(
     state: &mut State,
     args: &RestoreArgs,
@@ -200,10 +199,6 @@ fn keep_revoked(
     }
     notes.extend(
         (count > 0).then(|| format!("{count} tokens and certificates are revoked that the backup did not know to be")),
-    );
-    let invited = state.end_invitations();
-    notes.extend(
-        invited.iter().map(|depot| format!("the invitation for {depot} has ended, since it may have been used")),
     );
     Ok((admin, notes))
 }

@@ -99,6 +99,10 @@ impl Root {
         if !kept.was_own && self.glance(State::awaits_witnesses).await {
             return;
         }
+        // If no vault has what old disks lack, an epoch will need it from this file.
+        if self.glance(|state| state.is_resuming() && state.doubted_place().is_some()).await {
+            return;
+        }
         let head = kept.head;
         let news =
             move |state: &State| Some(state.history().whole()).filter(|it| head_of(it) != head).map(<[_]>::to_vec);

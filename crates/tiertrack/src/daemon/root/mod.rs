@@ -226,6 +226,7 @@ async fn serve(args: Args, supervisor: &Supervisor, consensus: &Runtime, for_vau
     let ((inquire, inquirers), (receive, receipts)) = (mpsc::channel(1), watch::channel(None));
     let registrar = Registrar {
         identity: dialer.identity.clone(),
+        peers: args.peers.iter().map(|peer| peer.name.clone()).collect(),
         life: args.certificate_life,
         archive: args.archive.as_ref().map(ToString::to_string),
     };
@@ -246,8 +247,13 @@ async fn serve(args: Args, supervisor: &Supervisor, consensus: &Runtime, for_vau
     let mut member = consensus.spawn(member);
     consensus.spawn(supervisor.duty("the other roots", peers.serve(peer_port, root.clone())));
     consensus.spawn(supervisor.duty("heartbeats", hubs::send_heartbeats(root.clone(), shared_status.clone(), receive)));
-    let succession =
-        Succession { founding, vault: vault.clone(), trusts_disk: args.trust_disk, has_word: Arc::default() };
+    let succession = Succession {
+        founding,
+        vault: vault.clone(),
+        trusts_disk: args.trust_disk,
+        has_used_trust: Arc::default(),
+        has_word: Arc::default(),
+    };
     let leadership = consensus
         .spawn(Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), succession }.run());
     let routes = api::router(root.clone(), registry).merge(super::page::router(Host::Root { reader: args.reader }));

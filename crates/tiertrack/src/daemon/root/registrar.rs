@@ -2,12 +2,15 @@
 //!
 //! Any root does this, after a read barrier, so none renews a certificate whose revocation has been confirmed. A renewal
 //! changes nothing in the state. A join uses up its invitation there before anything is signed.
+//!
+//! Only another root whose certificate has ended is renewed with no barrier, since the majority may need it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use tiertrack_protocol::Route;
 use tiertrack_protocol::enrolment::{Issued, Join, PublicKey, Reply, Request, RequestId};
 use tiertrack_query::{DepotId, HubId, Time};
@@ -35,6 +38,8 @@ pub(super) struct Registrar {
     pub identity: Identity,
     /// Its `--archive`.
     pub archive: Option<String>,
+    /// The names of the other roots.
+    pub peers: Vec<String>,
     /// How long the certificates that it signs last.
     pub life: Duration,
 }
@@ -94,7 +99,12 @@ impl Root {
 
     async fn enrol(&self, request: Request) -> Reply {
         let issued = async {
-            self.be_sure().await?;
+            match (self.be_sure().await, &request) {
+                (Err(unsure), Request::Renew(certificate)) => {
+                    return self.let_a_root_back(certificate).await.unwrap_or(Err(unsure));
+                }
+                (sure, _) => sure?,
+            };
             match request {
                 Request::Join(join) => self.join(join).await,
                 Request::Renew(certificate) => self.renew(certificate).await,
@@ -113,6 +123,9 @@ impl Root {
         let authorities = registrar.authorities()?;
         if !is_signed(&join, &authorities) {
             return Err(ApiError::forbidden("the invitation is for another network, or the request was altered"));
+        }
+        if self.glance(|state| state.is_resuming() || state.doubts_its_disk()).await {
+            return Err(ApiError::unavailable("the roots have yet to learn whether that invitation has been used"));
         }
         let Join { depot, key, invitation, .. } = join;
         let name = depot.clone();
@@ -152,6 +165,27 @@ impl Root {
         }
     }
 
+    /// `None` unless it is another root's, has ended by this root's clock, and is not known here to be revoked. Should it be so after all,
+    /// it gains only what it had before its end: its serial stays, and is shut out wherever that is known.
+    async fn let_a_root_back(&self, certificate: &[u8]) -> Option<Result<Issued, ApiError>> {
+        let (registrar, time, certificate) = (self.registrar.clone(), self.time(), certificate.to_vec().into());
+        let node = registrar.identity.recognise(std::slice::from_ref(&certificate)).ok()?;
+        let (key, serial, ended_at) = (public_key(&certificate)?, node.serial, node.expires * 1000);
+        let is_shut_out = node.role == Role::Root && registrar.peers.contains(&node.name) && ended_at <= time;
+        if !is_shut_out
+            || self.glance(move |state| state.is_revoked(serial)).await
+            || self.history.read().await.ok()?.revocations().certificates.contains(&serial)
+        {
+            return None;
+        }
+        // Its holder takes the time for one that has certainly come, and no majority vouches for this root's.
+        Some(
+            blocking(move || registrar.sign(&node, key, time, Duration::ZERO))
+                .await
+                .map(|it| Issued { time: ended_at, ..it }),
+        )
+    }
+
     /// Says that a certificate is not revoked. See [`vouching`].
     async fn vouch(&self, serial: u64, nonce: u128) -> Result<Issued, ApiError> {
         self.history.be_shown().await?;
@@ -177,11 +211,11 @@ impl Root {
         }
     }
 
-    /// A root signs its own renewals. If it has expired, and so is shut out of the group, it asks another root.
+    /// A root signs its own renewals. If it has expired, and so is shut out of the group, it asks the others.
     pub(super) async fn renew_own(self, dialer: Dialer, peers: Vec<Remote>) {
-        let (shared, turn) = (Arc::new((self, dialer.clone(), peers)), AtomicUsize::new(0));
+        let shared = Arc::new((self, dialer.clone(), peers));
         let ask = |ask: Ask, has_expired: bool| {
-            let (shared, turn) = (shared.clone(), turn.fetch_add(1, Ordering::Relaxed));
+            let shared = shared.clone();
             async move {
                 let (root, dialer, peers) = &*shared;
                 if let Ask::Present = ask {
@@ -189,7 +223,14 @@ impl Root {
                 }
                 match root.enrol(Request::Renew(dialer.identity.certificate())).await {
                     Reply::Unavailable(_) if has_expired && !peers.is_empty() => {
-                        enrolment::ask(dialer, Role::Root, &peers[turn % peers.len()], &ask).await
+                        let asks = peers.iter().map(|peer| enrolment::ask(dialer, Role::Root, peer, &ask));
+                        let (mut replies, mut reply) = (FuturesUnordered::from_iter(asks), None);
+                        while !matches!(reply, Some(Reply::Issued(_)))
+                            && let Some(next) = replies.next().await
+                        {
+                            reply = next;
+                        }
+                        reply
                     }
                     reply => Some(reply),
                 }

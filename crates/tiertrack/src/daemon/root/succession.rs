@@ -1,6 +1,7 @@
 //! What a new leader does before it leads. It loads the vault if that has a later state, founds the network if there is still
 //! none, and begins a reign.
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -68,6 +69,8 @@ pub(super) struct Succession {
     pub vault: Option<Vault>,
     /// The operator vouches for this root's data.
     pub trusts_disk: bool,
+    /// That has been acted on, or there was no data of its own. Until then the data is as unproven as after a reboot.
+    pub has_used_trust: Arc<AtomicBool>,
     /// The vault has just given a listing that settles a doubt, so it is worth waiting for.
     pub has_word: Arc<AtomicBool>,
 }
@@ -77,15 +80,22 @@ impl Succession {
     pub async fn take_over(&self, root: &Root, leader: &Leader, status: &SharedStatus) -> anyhow::Result<bool> {
         let (is_founded, standing) = root.glance(|state| (state.is_founded(), state.vault())).await;
         let (is_first, mut listed) = (!status.has_had_a_leader(), Vec::new());
-        let is_unproven = is_first && !root.group.had_proven_disk();
+        self.has_used_trust.fetch_or(!is_founded || standing == Standing::Unread, Ordering::Relaxed);
+        let is_only_trusted = self.trusts_disk && !self.has_used_trust.load(Ordering::Relaxed);
+        let is_unproven = is_first && (is_only_trusted || !root.group.had_proven_disk());
         if let Some(vault) = &self.vault {
             if is_first && self.trusts_disk && root.glance(State::doubts_its_disk).await {
-                propose(root, leader, [vec![Command::Vault(VaultStep::EndOfDoubt)]]).await;
+                self.has_used_trust.store(true, Ordering::Relaxed);
+                end_doubt(root, leader).await?;
                 return Ok(false);
             }
             if is_first || root.glance(|state| state.doubted_place().is_some()).await {
                 match self.read(vault, root, is_founded, is_unproven).await? {
                     Ok((names, entries)) if entries.is_empty() => listed = names,
+                    Ok((_, entries)) if matches!(entries[0][..], [Command::Vault(VaultStep::EndOfDoubt)]) => {
+                        end_doubt(root, leader).await?;
+                        return Ok(false);
+                    }
                     Ok((_, entries)) => {
                         propose(root, leader, entries).await;
                         return Ok(false);
@@ -101,9 +111,13 @@ impl Succession {
                 }
             }
         }
+        let awaits_the_vault = self.vault.is_some() && root.glance(|state| state.doubted_place().is_some()).await;
+        if is_first && !awaits_the_vault && begin_any_epoch(root, leader, false).await? {
+            return Ok(false);
+        }
         let mut commands = if is_founded { Vec::new() } else { self.found(root, status).await? };
         // A restore is known to have gone back.
-        if is_unproven && is_founded && !self.trusts_disk && standing != Standing::Unread {
+        if is_unproven && is_founded && standing != Standing::Unread {
             commands.push(Command::Vault(VaultStep::Reboot));
         }
         let group = self.vault.is_some().then(|| Heir::group_after(&listed, root.now().wall.to_time()));
@@ -172,6 +186,22 @@ impl Succession {
         let parts = blocking(move || founding.commands(&file, || root.now().wall.to_time())).await;
         parts.context("cannot found the network")
     }
+}
+
+/// Returns whether this root's own history shows the state to be old, so that it has proposed an epoch in its place.
+async fn begin_any_epoch(root: &Root, leader: &Leader, ends_doubt: bool) -> io::Result<bool> {
+    let (file, time) = (root.history.read().await?, root.now().wall.to_time());
+    let parts = root.read(move |state| state.epoch_shown_by(&file, ends_doubt, rand::random(), time)).await;
+    let is_old = !parts.is_empty();
+    propose(root, leader, parts.into_iter().map(|it| vec![it])).await;
+    Ok(is_old)
+}
+
+async fn end_doubt(root: &Root, leader: &Leader) -> io::Result<()> {
+    if !begin_any_epoch(root, leader, true).await? {
+        propose(root, leader, [vec![Command::Vault(VaultStep::EndOfDoubt)]]).await;
+    }
+    Ok(())
 }
 
 /// Returns whether all have committed.

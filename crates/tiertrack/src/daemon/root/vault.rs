@@ -200,6 +200,7 @@ impl Vault {
     async fn trim(&self, kept: Position) -> Result<(), String> {
         let states = self.states().await?;
         let trimmed_to = states.iter().map(|it| it.end()).min().filter(|&oldest| oldest < kept);
+        let trimmed_to = trimmed_to.or(Some(Position { group: kept.group, ..Position::default() }));
         let delete = |name: Name| async move {
             if name.is_expired_by(kept) { within(PATIENCE, self.remove(name.to_string())).await } else { Ok(()) }
         };
@@ -289,6 +290,9 @@ mod tests {
         vault.trim(at(1500)).await.unwrap();
         assert_eq!(listed().await, log(1501..3000).chain(states.into_iter().skip(1)).collect());
         assert_eq!(std::fs::read_dir(folder.path().join(LOG)).unwrap().count(), 1499);
+
+        std::fs::remove_file(folder.path().join(states[1].to_string())).unwrap();
+        assert_eq!(listed().await, log(2800..3000).chain([states[2]]).collect());
     }
 
     #[test]

@@ -1,9 +1,12 @@
 //! Roots that are restored without a vault begin an epoch. This is how an operator sees that, and accepts it.
 
-use serde_json::Value;
+use std::fs;
+use std::process::Command;
 
-use super::rolling_forward::restore_with;
-use crate::common::{Network, eventually, refusal, succeeded, until};
+use serde_json::{Value, json};
+
+use super::rolling_forward::{accept_epoch, restore_with};
+use crate::common::{Network, SENSORS, eventually, refusal, succeeded, until, write_fleet};
 
 /// Every depot is covered past the backup. Also returns how far.
 fn backed_up() -> (Network, i64) {
@@ -83,7 +86,7 @@ fn a_migrated_backup_from_while_the_hubs_ran_begins_an_epoch() {
 #[test]
 fn readings_count_and_excursions_are_listed_meanwhile_though_a_hub_is_away() {
     let (mut network, _) = backed_up();
-    network.api("r1").put("/api/v1/rules/warm", &serde_json::json!({"when": "value > 80", "for": "5s"})).unwrap();
+    network.api("r1").put("/api/v1/rules/warm", &json!({"when": "value > 80", "for": "5s"})).unwrap();
     network.kill("h2");
     restore_with(&mut network, &[]);
     until("the excursion is listed", || {
@@ -91,4 +94,70 @@ fn readings_count_and_excursions_are_listed_meanwhile_though_a_hub_is_away() {
         network.api("r1").get("/api/v1/excursions").is_ok_and(|list| list["excursions"][0]["sensor"] == "t3")
     });
     assert_eq!(refusal(network.api("r1").get("/api/v1/answers")), 503);
+}
+
+#[test]
+fn an_old_disk_that_is_trusted_begins_an_epoch_that_undoes_no_change() {
+    for options in [&["--no-sensors", "--no-vault"][..], &["--no-sensors"]] {
+        let mut network = Network::start_with(write_fleet, options);
+        network.await_value("total", network.log("d3", "t3", 1.0));
+        network.kill("r1");
+        let (data, image) = (network.node("r1").data.clone(), network.path("image"));
+        assert!(Command::new("cp").arg("-a").args([&data, &image]).status().unwrap().success());
+        network.restart("r1");
+        let later = json!({"sql": "SELECT count(*) FROM latest", "within": 0});
+        until("the query is put", || network.api("r1").put("/api/v1/queries/later", &later).is_ok());
+        network.kill("r1");
+        fs::remove_dir_all(&data).and_then(|()| fs::rename(&image, &data)).unwrap();
+        network.empty_vault();
+        network.node_mut("r1").command.push("--trust-disk".into());
+        network.restart("r1");
+        await_refusal(&network, "an epoch has begun");
+        accept_epoch(&network);
+        assert_eq!(network.await_value("later", network.log("d1", "t1", 1.0)), Some(2.0));
+    }
+}
+
+#[test]
+fn an_export_from_before_an_epoch_undoes_no_change_that_has_one_of_its_versions() {
+    let (mut network, _) = backed_up();
+    let history = network.node("r1").tls.join("history");
+    let early = fs::read(&history).unwrap();
+    for name in ["first", "second"] {
+        let query = json!({"sql": "SELECT count(*) FROM latest", "within": 0});
+        network.api("r1").put(&format!("/api/v1/queries/{name}"), &query).unwrap();
+    }
+    succeeded(network.cli("r1", &["fleet", "export", "export"]));
+    network.kill("r1");
+    fs::write(&history, early).unwrap();
+    restore_with(&mut network, &["--let-coverage-go-back"]);
+    fs::write(network.path("fleet/sensors.csv"), format!("{SENSORS}new,d3,temperature\n")).unwrap();
+    until("the sensor is added", || {
+        network.cli("r1", &["catalog", "give-up", "h1", "h2"]);
+        network.cli("r1", &["fleet", "apply", "fleet", "--yes"]).status.success()
+    });
+    let said = network.cli("r1", &["fleet", "apply", "export", "--yes"]).stderr;
+    assert!(String::from_utf8_lossy(&said).contains("nothing was changed: sensor new"), "{}", said.escape_ascii());
+}
+
+#[test]
+fn an_export_with_a_renamed_column_undoes_no_later_change_of_a_text_in_it() {
+    let network = Network::start_without_vault();
+    let apply = |folder: &str| network.cli("r1", &["fleet", "apply", folder, "--yes"]);
+    let edit = |folder: &str, old: &str, new: &str| {
+        let file = network.path(folder).join("sensors.csv");
+        fs::write(&file, fs::read_to_string(&file).unwrap().replacen(old, new, 1)).unwrap();
+    };
+    let rows = SENSORS.lines().zip(["owner"].into_iter().chain(std::iter::repeat("acme")));
+    fs::write(
+        network.path("fleet/sensors.csv"),
+        String::from_iter(rows.map(|(row, owner)| format!("{row},{owner}\n"))),
+    )
+    .unwrap();
+    succeeded(apply("fleet"));
+    succeeded(network.cli("r1", &["fleet", "export", "export"]));
+    edit("fleet", "acme", "bolt");
+    succeeded(apply("fleet"));
+    edit("export", "owner", "customer");
+    assert!(String::from_utf8_lossy(&apply("export").stderr).contains("exported before changes"));
 }

@@ -22,6 +22,12 @@ pub(super) struct Exported {
     network: String,
     /// For the `fleet`, the `queries` and the `rules`, a version of the catalog in which they were as in the folder.
     versions: BTreeMap<String, Version>,
+    /// For each set of roots that had given out versions, the last one before theirs. Release 0.6.0 wrote none.
+    branches: Option<BTreeMap<String, Version>>,
+}
+
+fn branches_of(running: &CatalogCopy) -> BTreeMap<String, Version> {
+    running.branches().map(|branch| (format!("{:016x}", branch.id), branch.after)).collect()
 }
 
 pub(super) fn run(dir: &Path, running: &CatalogCopy) -> anyhow::Result<()> {
@@ -41,7 +47,8 @@ pub(super) fn run(dir: &Path, running: &CatalogCopy) -> anyhow::Result<()> {
         write().with_context(|| format!("cannot write {}", path.display()))?;
     }
     let versions = ["fleet", "queries", "rules"].map(|kind| (kind.to_owned(), running.catalog.version)).into();
-    Exported { network: format!("{:016x}", running.network), versions }.write(dir)?;
+    Exported { network: format!("{:016x}", running.network), versions, branches: Some(branches_of(running)) }
+        .write(dir)?;
     println!("wrote version {} of the fleet to {}", running.catalog.fleet_version, dir.display());
     Ok(())
 }
@@ -63,6 +70,17 @@ impl Exported {
     /// Another network's versions say nothing of this one's.
     pub fn is_of(&self, running: &CatalogCopy) -> bool {
         u64::from_str_radix(&self.network, 16) == Ok(running.network)
+    }
+
+    /// An epoch that has lost changes gives their versions out again. Returns whether any of the folder's were among those.
+    pub fn go_back_to_what_is_shared(&mut self, running: &CatalogCopy) -> bool {
+        let theirs = branches_of(running);
+        let Some(own) = self.branches.replace(theirs.clone()) else { return false };
+        let [own, theirs] = [own, theirs].map(BTreeSet::from_iter);
+        let shared = own.symmetric_difference(&theirs).map(|it| it.1).min().unwrap_or(Version::MAX);
+        let was_lost = self.versions.values().any(|&version| version > shared);
+        self.versions.values_mut().for_each(|version| *version = shared.min(*version));
+        was_lost
     }
 
     pub fn oldest(&self) -> Version {

@@ -161,8 +161,7 @@ fn an_old_image_waits_for_a_vault_that_is_away_and_takes_nothing_back() {
     await_vault(&network, "r1", "whole");
 }
 
-#[test]
-fn an_image_that_has_the_vault_too_begins_an_epoch() {
+fn an_image_with_the_vault_begins_an_epoch(options: &[&str]) {
     let mut network = Network::start();
     let root = network.node("r1");
     let folders = [root.data.clone(), root.tls.clone(), network.path("network/vault")];
@@ -174,10 +173,21 @@ fn an_image_that_has_the_vault_too_begins_an_epoch() {
     count_and_tell_hubs(&network);
     ["d1", "r1", "h1", "h2"].into_iter().for_each(|node| network.kill(node));
     folders.iter().zip(&images).for_each(|(own, image)| copy(image, own));
+    network.node_mut("r1").command.extend(options.iter().map(|&it| it.to_owned()));
     network.restart("r1");
     await_refusal(&network, "have rebooted");
     ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
     await_refusal(&network, "--call-it-a-restore");
+}
+
+#[test]
+fn an_image_that_has_the_vault_too_begins_an_epoch() {
+    an_image_with_the_vault_begins_an_epoch(&[]);
+}
+
+#[test]
+fn an_image_that_has_the_vault_too_begins_an_epoch_though_it_is_trusted() {
+    an_image_with_the_vault_begins_an_epoch(&["--trust-disk"]);
 }
 
 #[test]
