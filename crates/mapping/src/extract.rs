@@ -113,6 +113,14 @@ pub enum Unusable {
     Undecoded(String),
 }
 
+/// Whether a value has to be one that its rule can read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Values {
+    Needed,
+    /// Each is taken for zero, to learn only which sensors a message names.
+    Ignored,
+}
+
 impl Mapping {
     pub fn extract(&self, captures: &Captures, message: &[u8], site: Site) -> Result<Extraction, Unusable> {
         if message.len() > MAX_MESSAGE {
@@ -125,8 +133,10 @@ impl Mapping {
         }
         let takes_bare_values = self.values.iter().any(|rule| rule.path.as_str().is_empty());
         let unusable = match (parse(message), str::from_utf8(message)) {
-            (Ok(json), _) if takes_bare_values || is_container(&json) => return self.read(captures, &json, site),
-            (Err(_), Ok(word)) if takes_bare_values => return self.read(captures, &word.into(), site),
+            (Ok(json), _) if takes_bare_values || is_container(&json) => {
+                return self.read(captures, &json, site, Values::Needed);
+            }
+            (Err(_), Ok(word)) if takes_bare_values => return self.read(captures, &word.into(), site, Values::Needed),
             (Ok(_), _) => Unusable::NoFields,
             (Err(error), _) => Unusable::NotJson(error.to_string()),
         };
@@ -136,8 +146,14 @@ impl Mapping {
         Ok(Extraction { extras: [format!("topic {}", captures.topic)].into(), ..Extraction::default() })
     }
 
-    pub(crate) fn read(&self, captures: &Captures, message: &Value, site: Site) -> Result<Extraction, Unusable> {
-        let (found, seen, read) = Default::default();
+    pub(crate) fn read(
+        &self,
+        captures: &Captures,
+        message: &Value,
+        site: Site,
+        numbers: Values,
+    ) -> Result<Extraction, Unusable> {
+        let (found, seen, read, shared) = Default::default();
         let places = Place::all_in(message);
         let mut reader = Reader {
             mapping: self,
@@ -147,6 +163,8 @@ impl Mapping {
             found,
             seen,
             read,
+            shared,
+            numbers,
             values: 0,
             frame: None,
             has_overlooked: false,
@@ -166,6 +184,9 @@ impl Mapping {
         let mut items = Vec::with_capacity(outermost.len());
         outermost.into_iter().for_each(|item| self.unfold(item, &mut items));
         items.iter().try_for_each(|&item| reader.read_item(item))?;
+        if self.each.is_some() {
+            reader.read_around_items(Scope { item: &Value::Null, ..whole })?;
+        }
         if reader.found.readings.is_empty() && !reader.has_overlooked {
             reader.note_overlooked(self.overlooked_among(message, &reader.seen, captures, site));
         }
@@ -197,6 +218,18 @@ impl Mapping {
         self.only_with.as_ref().is_none_or(|path| path.get(item).is_some())
     }
 
+    /// The sensors whose own fields say that they have no value. An item that lacks such a field may be of another kind of device.
+    pub(crate) fn unplugged_in(&self, item: Scope, captures: &Captures) -> impl Iterator<Item = String> {
+        let blank = self.values.iter().filter(move |rule| rule.path.is_blank_in(item));
+        blank.filter_map(move |rule| rule.sensor.fill(rule.path.key()?, captures, item).ok())
+    }
+
+    /// The first of its `unless` that an item has.
+    fn mark_on(&self, item: Scope) -> Option<(&Path, &Value)> {
+        let mark = |own, marks| each_of(marks).iter().find(|it| is_alike(it, own));
+        self.unless.iter().find_map(|(path, marks)| Some((path, mark(path.get(item)?, marks)?)))
+    }
+
     /// Whether the names that it would give, as far as they are known, fit any of the depot's sensors.
     fn could_be_for(&self, site: Site, captures: &Captures, item: Scope) -> bool {
         self.values.iter().any(|rule| match rule.sensor.start(rule.path.key(), captures, item) {
@@ -220,6 +253,9 @@ struct Reader<'a> {
     seen: Seen,
     /// The values that were meant as readings.
     read: HashSet<*const Value>,
+    /// Each value from around the items, with a name that it has been read under. No other item reads it so again.
+    shared: HashSet<(*const Value, String)>,
+    numbers: Values,
     values: usize,
     /// Of the item that is being read.
     frame: Option<NonZeroU64>,
@@ -236,21 +272,18 @@ impl Reader<'_> {
             self.found.extras.insert(format!("messages without {path}"));
             return Ok(());
         }
-        for (path, marks) in &mapping.unless {
-            if let Some(mark) = path.get(item).and_then(|own| each_of(marks).iter().find(|it| is_alike(it, own))) {
-                self.seen.note([item.item].into_iter().chain(mapping.payload().and_then(|path| path.get(item))));
-                self.found.extras.insert(format!("messages whose {path} is {}", as_text(mark)));
-                return Ok(());
-            }
+        if let Some((path, mark)) = mapping.mark_on(item) {
+            self.seen.note([item.item].into_iter().chain(mapping.payload().and_then(|path| path.get(item))));
+            self.found.extras.insert(format!("messages whose {path} is {}", as_text(mark)));
+            return Ok(());
         }
-        self.frame = mapping.codec.as_ref().and_then(|codec| codec.frame(item));
         let (times, values_before) = (mapping.time.as_deref().unwrap_or_default(), self.values);
+        // An item with a time of its own, within one uplink, is a sample. Equal ones beside it are no second hearings.
+        let has_own_time = times.iter().find(|path| path.get(item).is_some()).is_some_and(|path| !path.is_outer());
+        let is_sample = |codec: &&Codec| has_own_time && codec.count.as_ref().is_some_and(Path::is_outer);
+        self.frame = mapping.codec.as_ref().filter(|it| !is_sample(it)).and_then(|codec| codec.frame(item));
         let readings_before = self.found.readings.len();
-        let mut own = Vec::from_iter(times.iter().filter_map(|path| path.get(item)));
-        let time = match own.first() {
-            None if times.is_empty() || mapping.time_optional => Ok(None),
-            time => self.date(time.copied()),
-        };
+        let (time, mut own) = self.time_of(item);
         // What was stored is older, so it goes first.
         if let Some(history) = &mapping.history
             && let Some(list) = history.list.get(item).filter(|list| list.get(0).is_some_and(Value::is_object))
@@ -280,12 +313,39 @@ impl Reader<'_> {
         Ok(())
     }
 
+    /// Reads the values from around the items that no item has, as when the list is empty. `around` has no item.
+    fn read_around_items(&mut self, around: Scope) -> Result<(), Unusable> {
+        let mapping = self.mapping;
+        let lacks = |path: &Path| path.is_outer() && path.get(around).is_none();
+        if mapping.only_with.as_ref().is_some_and(lacks) || mapping.mark_on(around).is_some() {
+            return Ok(());
+        }
+        self.frame = mapping.codec.as_ref().and_then(|codec| codec.frame(around));
+        let (time, own) = self.time_of(around);
+        self.read_values(around, time, &own)
+    }
+
+    /// With every time that it has.
+    fn time_of<'v>(&self, item: Scope<'v>) -> (Dating, Vec<&'v Value>) {
+        let times = self.mapping.time.as_deref().unwrap_or_default();
+        let own = Vec::from_iter(times.iter().filter_map(|path| path.get(item)));
+        match own.first() {
+            None if times.is_empty() || self.mapping.time_optional => (Ok(None), own),
+            time => (self.date(time.copied()), own),
+        }
+    }
+
     fn note_overlooked(&mut self, overlooked: Option<Overlooked>) {
         if let Some(Overlooked { note, rejection }) = overlooked {
             self.has_overlooked = true;
             self.found.extras.insert(note);
             self.found.readings.extend(rejection.map(Err));
         }
+    }
+
+    fn time_around(&self, scope: Scope) -> Option<Dating> {
+        let mut outer = self.mapping.time.as_deref().unwrap_or_default().iter().filter(|path| path.is_outer());
+        outer.find_map(|path| path.get(scope)).map(|time| self.date(Some(time)))
     }
 
     fn date(&self, time: Option<&Value>) -> Dating {
@@ -301,6 +361,9 @@ impl Reader<'_> {
         for rule in rules.iter().filter(|rule| has_rivals && !rule.path.is_wildcard()) {
             taken.extend(rule.path.fields(scope).flat_map(|(key, _)| rule.sensor.fill(key, captures, scope)));
         }
+        if has_rivals {
+            taken.extend(self.mapping.unplugged_in(scope, captures));
+        }
         for rule in rules {
             self.seen.note(rule.sensor.paths().filter_map(|path| path.get(scope)).filter(|it| !is_container(it)));
             for (key, value) in rule.path.fields(scope) {
@@ -309,6 +372,15 @@ impl Reader<'_> {
                     return Err(Unusable::TooLarge);
                 }
                 let name = rule.sensor.fill(key, captures, scope);
+                let mut time = time;
+                if self.mapping.each.is_some() && rule.path.is_outer() && scope.stored.is_none() {
+                    match &name {
+                        Ok(name) if !self.shared.insert((value, name.clone())) => continue,
+                        // Its name is an item's.
+                        Err(_) if scope.item.is_null() => continue,
+                        _ => time = self.time_around(scope).unwrap_or(time),
+                    }
+                }
                 let is_taken = |name: &String| has_rivals && rule.path.is_wildcard() && !taken.insert(name.clone());
                 if !name.as_ref().is_ok_and(is_taken) {
                     self.take(
@@ -347,12 +419,13 @@ impl Reader<'_> {
         self.seen.note(device);
         let place = self.places[&std::ptr::from_ref(value)];
         let place = rule.picked(value).map_or(place, |(start, _)| place.at_byte(start));
+        let number = || if self.numbers == Values::Needed { rule.decimal(value) } else { Ok("0".into()) };
         let reading = |sensor| {
             Ok(Extracted {
                 sensor,
                 time: time?,
                 may_repeat_time,
-                value: rule.decimal(value)?,
+                value: number()?,
                 field: field.to_owned(),
                 place,
                 frame,

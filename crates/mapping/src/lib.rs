@@ -24,7 +24,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::extract::{BadReading, Extracted, Extraction, MAX_MESSAGE, Site, Unusable};
+pub use self::extract::{BadReading, Extracted, Extraction, MAX_MESSAGE, Site, Unusable, Values};
 pub use self::file::{Definition, PRESETS, Problem, parse_file, write_file};
 pub use self::lines::Line;
 use self::path::Path;

@@ -6,7 +6,7 @@ use serde_json::Value;
 
 use crate::path::{Path, Scope};
 use crate::repeats::object;
-use crate::{Captures, Extraction, Mapping, Mappings, Site, Unusable, ValueRule};
+use crate::{Captures, Extraction, Mapping, Mappings, Site, Unusable, ValueRule, Values};
 
 const ANY_MEASUREMENT: &str = "*";
 pub(crate) static FIELDS: LazyLock<Path> = LazyLock::new(|| Path::from("fields".to_owned()));
@@ -75,7 +75,7 @@ impl Mapping {
     }
 
     /// The readings have no times, since the line's own is for all of them.
-    pub fn read_line(&self, line: &Line, site: Site) -> Result<Extraction, Unusable> {
-        self.read(&Captures::default(), &line.message, site)
+    pub fn read_line(&self, line: &Line, site: Site, values: Values) -> Result<Extraction, Unusable> {
+        self.read(&Captures::default(), &line.message, site, values)
     }
 }

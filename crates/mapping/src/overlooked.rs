@@ -24,9 +24,11 @@ impl Mapping {
         let sensor = |rule: &ValueRule, key: &str| {
             rule.sensor.fill(key, captures, item).ok().filter(|name| (site.is_sensor)(name, None))
         };
+        let unplugged = Vec::from_iter(self.unplugged_in(item, captures));
         let misplaced = self.values.iter().find_map(|rule| {
             let name = rule.path.find_buried(item, &|key, value| {
-                sensor(rule, rule.path.key().unwrap_or(key)).filter(|_| rule.decimal(value).is_ok())
+                let is_its_own = |name: &String| !(rule.path.is_wildcard() && unplugged.contains(name));
+                sensor(rule, rule.path.key().unwrap_or(key)).filter(is_its_own).filter(|_| rule.decimal(value).is_ok())
             })?;
             Some(Overlooked {
                 note: format!("{name} (not just at {})", rule.path),

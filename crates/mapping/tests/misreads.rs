@@ -4,9 +4,13 @@ use tiertrack_mapping::{BadReading, Captures, Mappings, Site, parse_file};
 
 /// Each reading's time and value.
 fn read(table: &str, message: &str) -> Vec<Result<(Option<i64>, f64), BadReading>> {
+    read_at(|_| true, table, message)
+}
+
+fn read_at(is_sensor: fn(&str) -> bool, table: &str, message: &str) -> Vec<Result<(Option<i64>, f64), BadReading>> {
     let definitions = parse_file(&format!("[m]\nwebhook = true\n{table}"), &|_| true).unwrap();
     let mappings = Mappings::load([&*definitions[0].text]).0;
-    let site = Site { is_sensor: &|_, _| true, has_sensor_starting: &|_| true, now: 0 };
+    let site = Site { is_sensor: &|name, _| is_sensor(name), has_sensor_starting: &|_| true, now: 0 };
     let found = mappings.webhook("m").unwrap().extract(&Captures::default(), message.as_bytes(), site).unwrap();
     found.readings.into_iter().map(|reading| reading.map(|it| (it.time, it.value.parse().unwrap()))).collect()
 }
@@ -66,4 +70,48 @@ fn a_time_that_names_its_zone_is_read_in_that() {
 fn a_path_in_unless_that_toml_takes_for_a_table_is_refused() {
     let problems = parse_file("m = { preset = 'home-assistant', unless = { tags.domain = 'number' } }", &|_| true);
     assert!(problems.unwrap_err()[0].message.contains("in quotes"));
+}
+
+#[test]
+fn a_value_from_around_the_items_counts_once_however_many_there_are() {
+    let values =
+        "each = 'probes'\nvalues = [{ path = 'v', sensor = '{id}' }, { path = '../openings', sensor = 'door' }]";
+    for count in 0..3 {
+        let probes = Vec::from_iter((0..count).map(|no| format!(r#"{{"id": {no}, "v": 4, "t": {}}}"#, NOON - 1 - no)));
+        let message = format!(r#"{{"t": {NOON}, "openings": 1, "probes": [{}]}}"#, probes.join(","));
+        let by_an_item = if count == 0 { Err(BadReading::Time) } else { Ok((Some(NOON - 1), 1.0)) };
+        for (time, reading) in
+            [("", Ok((None, 1.0))), ("time = ['t', '../t']", Ok((Some(NOON), 1.0))), ("time = 't'", by_an_item)]
+        {
+            let mut all = read(&format!("{time}\n{values}"), &message);
+            all.retain(|it| !matches!(it, Ok((_, 4.0))));
+            assert_eq!(all, [reading], "{time} {message}");
+        }
+    }
+    let for_each = "each = 'probes'\nvalues = [{ path = '../room', sensor = '{id}-room' }]";
+    assert_eq!(read(for_each, r#"{"room": 20, "probes": [{"id": 1}, {"id": 2}]}"#), [Ok((None, 20.0)); 2]);
+    assert!(read(for_each, r#"{"room": 20, "probes": []}"#).iter().all(Result::is_err));
+}
+
+#[test]
+fn samples_with_times_of_their_own_are_not_hearings_of_their_frame() {
+    let codec = "codec = { port = '../port', bytes = '../data', decoded = '../samples', count = '../count' }";
+    let message =
+        format!(r#"{{"port": 1, "count": 7, "data": "AQ", "t": {NOON}, "samples": [{{"v": 4, "t": {NOON}}}]}}"#);
+    for (time, is_heard) in [("t", false), ("../t", true)] {
+        let table = format!(
+            "[m]\nwebhook = true\neach = 'samples'\ntime = '{time}'\n{codec}\nvalues = [{{ path = 'v', sensor = 's' }}]"
+        );
+        let mappings = Mappings::load([&*parse_file(&table, &|_| true).unwrap()[0].text]).0;
+        let site = Site { is_sensor: &|_, _| true, has_sensor_starting: &|_| true, now: 0 };
+        let found = mappings.webhook("m").unwrap().extract(&Captures::default(), message.as_bytes(), site).unwrap();
+        assert_eq!(found.readings[0].as_ref().unwrap().frame.is_some(), is_heard);
+    }
+}
+
+#[test]
+fn a_wildcard_does_not_stand_in_for_a_named_probe_that_is_null() {
+    let table = "values = [{ path = 'probe', sensor = 'unit/temperature' }, { path = '*', sensor = 'unit/{key}' }]";
+    assert_eq!(read_at(|name| name == "unit/temperature", table, r#"{"probe": null, "temperature": 19}"#), []);
+    assert_eq!(read(table, r#"{"temperature": 19}"#), [Ok((None, 19.0))]);
 }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use influxdb_line_protocol::{FieldValue, ParsedLine, parse_lines};
 use tiertrack_depot::Incoming;
+use tiertrack_mapping::Values;
 use tiertrack_mapping::{Place, unmarked};
 use tiertrack_query::Time;
 
@@ -33,8 +34,18 @@ pub fn line_protocol(body: &[u8], precision: Precision, now: Time, vocabulary: &
 
 /// The same for a body that has no byte order mark.
 pub fn unmarked_lines(body: &[u8], precision: Precision, now: Time, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
-    let (batch, origins) = Default::default();
-    let mut writer = Writer { batch, vocabulary, origins, precision, now, time: Ok(now), dating: Dating::OnArrival };
+    read(body, precision, now, vocabulary, Values::Needed)
+}
+
+fn read(
+    body: &[u8],
+    precision: Precision,
+    now: Time,
+    vocabulary: &Vocabulary,
+    values: Values,
+) -> Result<Batch, BadBody> {
+    let ((batch, origins), time, dating) = (Default::default(), Ok(now), Dating::OnArrival);
+    let mut writer = Writer { batch, vocabulary, origins, precision, now, values, time, dating };
     vocabulary.known_lines.lend(|shapes| writer.read_all(body, shapes))?;
     Ok(Batch { origins: writer.origins.into_list(), ..writer.batch })
 }
@@ -44,7 +55,8 @@ pub fn origin_of(line: &str, sensor: &str, vocabulary: &Vocabulary) -> Option<Or
     if let Some(id) = line.strip_prefix(super::series::DEVICE) {
         return Some(Origin::of_device(id));
     }
-    let batch = line_protocol(line.as_bytes(), Precision::Ms, 0, vocabulary).ok()?;
+    // A series is remembered with a value of zero, which need not fit its mapping.
+    let batch = read(line.as_bytes(), Precision::Ms, 0, vocabulary, Values::Ignored).ok()?;
     batch.tagged().find(|(_, reading, _)| reading.sensor == sensor).map(|(.., origin)| origin.clone())
 }
 
@@ -108,6 +120,7 @@ pub(super) struct Writer<'a> {
     pub origins: Origins,
     precision: Precision,
     pub now: Time,
+    pub values: Values,
     /// Of the line that is being read.
     time: Result<Time, Flaw>,
     dating: Dating,

@@ -26,6 +26,7 @@ pub use lines::{line_protocol, origin_of};
 pub use mapped::mapped;
 pub use precision::Precision;
 pub use published::Published;
+pub(crate) use series::DEVICE;
 pub use series::{Naming, Origin, Series, SeriesKey, line_of};
 pub use tiertrack_depot::Dating;
 use tiertrack_depot::{Incoming, Malformed};

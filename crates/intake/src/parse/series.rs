@@ -11,7 +11,7 @@ use super::lines::VALUE;
 pub const LONGEST_SERIES: usize = 2048;
 
 /// How a device's line starts, before its id. No real line does, since that would be a comment.
-pub(super) const DEVICE: &str = "# device ";
+pub(crate) const DEVICE: &str = "# device ";
 
 /// One of the things that a device measures.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -33,7 +33,7 @@ impl Writer<'_> {
             now: self.now,
         };
         // Only a line of thousands of fields is refused, and it must cost no other line.
-        let Ok(found) = mapping.read_line(line, site) else { return self.batch.push(Err(Flaw::Line)) };
+        let Ok(found) = mapping.read_line(line, site, self.values) else { return self.batch.push(Err(Flaw::Line)) };
         found.extras.iter().for_each(|name| self.batch.note_extra(name));
         let naming = if mapping.lists(&parsed.series.measurement) { Naming::Chosen } else { Naming::Plain };
         let key = Arc::new(SeriesKey::of(parsed, |tag| !mapping.ignores_tag(tag)));

@@ -9,6 +9,7 @@ use tiertrack_depot::Incoming;
 use tiertrack_protocol::claims::{Claim, Claims};
 use tiertrack_query::Time;
 
+use super::claimed::Claimed;
 use super::untagged::{self, Untagged};
 use super::{Sorting, sort};
 use crate::Files;
@@ -28,6 +29,12 @@ pub struct Held {
     pub rivals: Vec<String>,
     /// What release 0.4.0 knew, until there is a claim.
     pub untagged: Option<Untagged>,
+}
+
+impl Held {
+    pub(super) fn claimed(&self) -> Claimed<'_> {
+        self.claim.as_ref().map(|claim| Claimed::of(&claim.line)).unwrap_or_default()
+    }
 }
 
 pub struct Holders {
@@ -111,7 +118,7 @@ impl Holders {
         let heard = |(name, claim): (String, Claim)| {
             let held = self.by_sensor.get(&name).cloned().unwrap_or_default();
             let stands = held.claim.as_ref().is_none_or(|own| own.turn <= claim.turn);
-            let seen_since = held.seen_since.filter(|_| held.claim.as_ref().is_some_and(|own| own.line == claim.line));
+            let seen_since = held.seen_since.filter(|_| held.claimed().series == Claimed::of(&claim.line).series);
             stands.then_some((name, Held { claim: Some(claim), told: Some(roots), seen_since, untagged: None, ..held }))
         };
         self.save(claims.into_iter().filter_map(heard).collect())

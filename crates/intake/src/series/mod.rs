@@ -9,6 +9,7 @@
 //!
 //! The same goes for two devices that a mapping gives one name. The first has the sensor, unless the fleet's `sent_by` names another.
 
+mod claimed;
 mod holders;
 mod sharing;
 #[cfg(test)]
@@ -80,16 +81,18 @@ fn sort<'a>(
             continue;
         }
         let is_unopposed = origin.meant.is_empty() || held.rivals.is_empty();
-        let seen_since = vocabulary.last_came(sensor);
-        if is_unopposed && held.seen_since == seen_since && held.claim.as_ref().is_some_and(|claim| claim.line == line)
-        {
+        let is_device = origin.device().is_some();
+        let seen_since = if is_device { held.seen_since } else { vocabulary.last_came(sensor) };
+        if is_unopposed && held.seen_since == seen_since && held.claimed().rival_of(&line) == Some(&line) {
             continue;
         }
         let line = line.clone();
         match judge(sensor, origin, held, vocabulary) {
             Verdict::Takes if is_valid(reading) => {
                 let turn = held.claim.as_ref().map_or(0, |claim| claim.turn.saturating_add(1));
-                updated.insert(sensor, Held { claim: Some(Claim { line, turn }), seen_since, ..Held::default() });
+                let claim = Some(Claim { line: held.claimed().with(&line), turn });
+                let rivals = if is_device { held.rivals.clone() } else { Vec::new() };
+                updated.insert(sensor, Held { claim, seen_since, rivals, ..Held::default() });
             }
             Verdict::Read if held.seen_since != seen_since => {
                 _ = updated.insert(sensor, Held { seen_since, ..held.clone() })
@@ -115,7 +118,7 @@ fn sort<'a>(
 
 fn refusal_of_device(sensor: &str, new: &Origin, held: &Held, vocabulary: &Vocabulary) -> Option<String> {
     let (device, named) = (new.device()?, vocabulary.mappings.device_of(sensor));
-    let holder = held.claim.as_ref().and_then(|claim| origin_of(&claim.line, sensor, vocabulary));
+    let holder = held.claimed().device.and_then(|line| origin_of(line, sensor, vocabulary));
     let meant = named.or(holder.as_ref().and_then(Origin::device)).filter(|&meant| meant != device)?;
     let how = if named.is_some() { "is to be sent by" } else { "has come from" };
     Some(format!(
@@ -124,19 +127,17 @@ fn refusal_of_device(sensor: &str, new: &Origin, held: &Held, vocabulary: &Vocab
 }
 
 fn judge(sensor: &str, new: &Origin, held: &Held, vocabulary: &Vocabulary) -> Verdict {
-    let (series, read) = (&new.series, |line: &String| origin_of(line, sensor, vocabulary));
-    let holder = match (&held.claim, &held.untagged) {
-        (Some(claim), _) => read(&claim.line),
+    // Any other device has been refused.
+    if new.device().is_some() {
+        return Verdict::Takes;
+    }
+    let (series, read) = (&new.series, |line: &str| origin_of(line, sensor, vocabulary));
+    let holder = match (held.claimed().series, &held.untagged) {
+        (Some(line), _) => read(line),
         (None, Some(untagged)) if untagged.may_be(series) => return Verdict::Takes,
         (None, untagged) => untagged.iter().flat_map(|it| it.lines(sensor, series)).find_map(|line| read(&line)),
     };
-    // Lines and a device are no rivals, since its past may be uploaded as lines.
-    match (holder.as_ref().and_then(Origin::device), new.device()) {
-        (Some(first), device) if device.is_none_or(|it| it == first) => return Verdict::Read,
-        (_, Some(_)) => return Verdict::Takes,
-        _ => {}
-    }
-    let mut known = holder.iter().cloned().chain(held.rivals.iter().filter_map(read));
+    let mut known = holder.iter().cloned().chain(held.rivals.iter().filter_map(|line| read(line)));
     if !new.meant.is_empty() && known.any(|it| it.naming == Naming::Chosen) {
         return Verdict::Unused;
     }

@@ -16,6 +16,7 @@ use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{RELAY_RETRY, RELAY_TIMEOUT};
 use tiertrack_query::{Log, Time, Version};
 
+use super::claimed::Claimed;
 use super::holders::Holders;
 use crate::Files;
 use crate::parse::origin_of;
@@ -146,8 +147,10 @@ impl Sharing {
 /// Says so if two disks have each given a sensor to another series, neither knowing of the other's.
 fn rivalry((sensor, theirs): &(String, Claim), holders: &Holders, vocabulary: &Vocabulary) -> Option<String> {
     let own = holders.claim_of(sensor).filter(|own| own.turn == theirs.turn && own.line != theirs.line)?;
-    let [own, theirs] = [own, theirs].map(|it| origin_of(&it.line, sensor, vocabulary).map(|origin| origin.series));
-    let (own, theirs) = own.zip(theirs).filter(|(own, theirs)| !own.is_alike_but_for_host(theirs))?;
+    let [own, theirs] = [own, theirs].map(|it| Claimed::of(&it.line));
+    let series = |line: Option<&str>| Some(origin_of(line?, sensor, vocabulary)?.series);
+    let pairs = [series(own.series).zip(series(theirs.series)), series(own.device).zip(series(theirs.device))];
+    let (own, theirs) = pairs.into_iter().flatten().find(|(own, theirs)| !own.is_alike_but_for_host(theirs))?;
     let (here, there) = (own.beside(&theirs), theirs.beside(&own));
     Some(format!(
         "{sensor:.40} has counted as {here} here, and as {there} elsewhere; say in mappings.toml which is meant"

@@ -229,3 +229,33 @@ fn a_later_claim_that_the_roots_will_not_take_is_told_once() {
     site.holders().hear(1, super::sharing::settled(told, kept)).unwrap();
     assert_eq!(site.holders().untold(1).count(), 0);
 }
+
+#[test]
+fn a_second_series_is_refused_where_a_value_is_picked_from_a_text() {
+    let values = "values = [{ path = 'fields.text', sensor = '{tags.unit}', pick = 'T={} C' }]";
+    let site = Site::with("fridge", &format!("[m]\nmeasurement = 'status'\n{values}"));
+    assert_eq!(site.write(r#"status,unit=fridge,probe=air text="T=4 C""#), ["fridge=4"]);
+    site.refuses(r#"status,unit=fridge,probe=coil text="T=25 C""#, "so `status,probe=coil.text` is left out");
+    site.refuses("status,unit=fridge,probe=air text=0", "does not fit");
+}
+
+#[test]
+fn a_device_and_a_series_each_keep_their_own_rivals_out() {
+    let mapping = "[m]\nwebhook = true\ndevice = 'id'\nvalues = [{ path = 't', sensor = 'fridge' }]";
+    for is_device_first in [true, false] {
+        let site = Site::with("fridge", mapping);
+        let is_refused = |id: &str| {
+            let (mapping, message) = (site.vocabulary.mappings.webhook("m").unwrap(), json!({ "id": id, "t": 4 }));
+            let (message, captures) = (message.to_string(), &Default::default());
+            let batch =
+                parse::mapped((mapping, captures), message.as_bytes(), 0, &site.vocabulary, &|_, _| true).unwrap();
+            !site.holders().sort(batch.tagged(), &site.vocabulary, |_| true).unwrap().refused.is_empty()
+        };
+        assert!(!(is_device_first && is_refused("a1")));
+        for _ in 0..2 {
+            assert_eq!(site.write("temperature,sensor=fridge value=4"), ["fridge=4"]);
+            assert!(!is_refused("a1") && is_refused("b2"));
+            site.refuses("humidity,sensor=fridge value=55", "is left out");
+        }
+    }
+}
