@@ -25,7 +25,9 @@ struct Task {
     only: Selector,
     /// The log time read up to.
     read_to: Option<Time>,
-    /// Once its readings in order have passed the period: the numbers that may have late ones after that, and the time reached in each.
+    /// The stays, each by its last number, whose readings in order have passed the period. A later stay's may be older than an earlier one's.
+    passed: BTreeSet<SensorNo>,
+    /// Once all its readings in order have passed the period: the numbers that may have late ones after that, and the time reached in each.
     late: Option<Vec<(SensorNo, Time)>>,
     stretches: Option<Stretches>,
 }
@@ -125,7 +127,8 @@ impl<L: Log> super::Depot<L> {
 
 impl Task {
     fn new(id: u64, question: Question) -> Task {
-        Task { id, question, only: Selector::default(), read_to: None, late: None, stretches: Stretches::of(question) }
+        let (only, passed) = Default::default();
+        Task { id, question, only, read_to: None, passed, late: None, stretches: Stretches::of(question) }
     }
 
     /// Returns whether that was the last piece.
@@ -143,15 +146,19 @@ impl Task {
         }
         let last = numbers.iter().filter_map(|&no| log.tip().last_of(no)).map(|it| it.logged_at).max();
         let last = last.or(log.tip().facts.broke.map(|it| it.logged_at)).unwrap_or(after);
-        let (mut read, mut has_passed, mut has_more) = (0, false, false);
+        let ends = Vec::from_iter(numbers.iter().map(|&no| (no, log.tip().last_of(no).map(|it| it.logged_at))));
+        let (mut read, mut has_more, stay) = (0, false, |no| numbering.relabels.last(no));
         log.batches(after, last.max(after), &mut |_, batch| {
+            let is_done =
+                |&(no, end): &(_, Option<Time>)| self.passed.contains(&stay(no)) || end < Some(batch.logged_at);
+            let has_passed = !self.passed.is_empty() && ends.iter().all(is_done);
             if (has_passed || read >= PIECE) && self.read_to != Some(batch.logged_at) {
                 has_more = !has_passed;
                 return ControlFlow::Break(());
             }
             (read, self.read_to) = (read + batch.len(), Some(batch.logged_at));
             for reading in batch.counted().filter(|it| numbers.contains(&it.sensor)) {
-                has_passed |= reading.time > to;
+                self.passed.extend((reading.time > to).then(|| stay(reading.sensor)));
                 stretches.add(reading.time, reading.value);
             }
             ControlFlow::Continue(())
