@@ -69,6 +69,11 @@ impl Selector {
         other.0.iter().all(|(name, texts)| self.get(name).is_some_and(|own| own.is_subset(texts)))
     }
 
+    /// Whether `other` has every one of its texts.
+    pub fn is_named_by(&self, other: &Selector) -> bool {
+        self.0.iter().all(|(name, own)| other.get(name).is_some_and(|it| own.is_subset(it)))
+    }
+
     /// With the labels of `other` that it does not name.
     pub fn completed_by(mut self, other: &Selector) -> Selector {
         let lacking = Vec::from_iter(other.0.clone().into_iter().filter(|it| self.get(&it.0).is_none()));
@@ -125,9 +130,6 @@ impl Selector {
 
     /// Without the texts in its lists that only another's sensors could have.
     pub fn as_shown_to(&self, only: &Selector, catalog: &Catalog) -> Selector {
-        if self.is_within(only) {
-            return self.clone();
-        }
         let unused = self.unused(only, catalog);
         self.pairs().filter(|label| !unused.contains(label)).collect()
     }

@@ -35,7 +35,8 @@ fn queries_are_managed_through_any_root_and_audited() {
     assert_eq!(refusal(api.get("/api/v1/answers?from=yesterday")), 400);
 
     let audit = other.get("/api/v1/audit").unwrap();
-    assert_eq!(audit.as_array().unwrap().len(), 4);
+    let is_own = |entry: &&Value| !entry["what"].as_str().unwrap().starts_with("created token reader-");
+    assert_eq!(audit.as_array().unwrap().iter().filter(is_own).count(), 4);
     assert_eq!((&audit[0]["who"], &audit[0]["what"]), (&json!("admin"), &json!("deleted query by_r2")));
     assert!((logged_at - 250..=now() + 250).contains(&audit[0]["time"].as_i64().unwrap()));
 
@@ -166,7 +167,10 @@ fn tokens_are_stored_hashed_and_revoked_everywhere() {
     let token = |args: &[&str]| network.cli("r1", &[&["token"], args].concat());
     let sender = succeeded(token(&["create", "gateway", "--role", "send", "--depot", "d1"]));
     let viewer = succeeded(token(&["create", "screen", "--role", "view"]));
-    assert_eq!(succeeded(token(&["list"])), "admin    admin\ngateway  send to d1\nscreen   view\n");
+    let listed = succeeded(token(&["list"]));
+    let rows = listed.lines().filter(|row| !row.starts_with("reader-"));
+    let rows = Vec::from_iter(rows.map(|row| Vec::from_iter(row.split_whitespace()).join(" ")));
+    assert_eq!(rows, ["admin admin", "gateway send to d1", "screen view"]);
     for refused in [
         &["create", "screen", "--role", "view"][..],
         &["create", "a/b", "--role", "view"],

@@ -84,3 +84,42 @@ fn an_old_data_folder_shows_the_loss_of_a_late_reading_though_the_depot_restarte
     let source = network.await_source("d1", "is covered", |source| source["covered_to"].as_i64() >= next);
     assert!((live..lost).contains(&source["reset_at"].as_i64()), "{source}");
 }
+
+#[test]
+fn only_an_administrator_rescues_readings_of_a_sensor_that_has_left() {
+    let network = Network::start();
+    let token = succeeded(network.cli("r1", &["token", "create", "gateway", "--role", "send", "--depot", "d1"]));
+    let gateway = tiertrack::client::Client::new(&network.node("d1").http, token.trim());
+    succeeded(apply(&network, DEPOTS, &SENSORS.replace("t1,d1", "t1,d2"), &["--yes"]));
+    let batch = || json!([{ "sensor": "t1", "time": now(), "value": 4.5 }]);
+    until("d1 has let it go", || {
+        gateway.post("/api/v1/readings", &batch()).is_ok_and(|it| it["rejected"] != json!([]))
+    });
+    let rejected = [gateway, network.api("d1")]
+        .map(|api| api.post("/api/v1/readings?rescued=true", &batch()).unwrap()["rejected"].as_array().unwrap().len());
+    assert_eq!(rejected, [1, 0]);
+}
+
+#[test]
+fn the_reader_has_a_token_of_its_own_that_only_views() {
+    let network = Network::start();
+    let token = eventually("it is made", || fs::read_to_string(network.path("network/reader.token")).ok());
+    let own = tiertrack::client::Client::new(&network.node("r1").http, token.trim()).get("/api/v1/whoami").unwrap();
+    assert_eq!(own["role"], "view");
+    let nodes = fs::read_to_string(network.path("network/nodes.json")).unwrap();
+    assert!(serde_json::from_str::<Value>(&nodes).unwrap()["reader"]["command"].to_string().contains("reader.token"));
+}
+
+#[test]
+fn the_chart_of_a_sensor_that_has_come_back_has_what_it_uploads_of_its_first_stay() {
+    let (network, start) = (Network::start(), now() - 3_600_000);
+    send(&network, "d1", "t1", start + 600_000);
+    for sensors in [&without(SENSORS, "t1,"), SENSORS] {
+        let before = network.await_source("d1", "is covered", |it| it["fleet"].is_u64())["fleet"].as_u64();
+        succeeded(apply(&network, DEPOTS, sensors, &["--yes"]));
+        network.await_source("d1", "has heard", |it| it["fleet"].as_u64() > before);
+    }
+    send(&network, "d1", "t1", start + 1000);
+    let path = format!("/api/v1/history?sensor=t1&from={start}&to={}", start + 60_000);
+    until("the chart has it", || network.api("d1").get(&path).unwrap()["points"][0]["max"] == 4.5);
+}

@@ -142,7 +142,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let mut first_reader = None;
     for site in &plan.readers {
-        let reader = plan.reader(site, &args.program, &nodes, &config.path().join("reader.token"));
+        let reader = plan.reader(site, &args.program, &nodes, &config.reader_token_file());
         fs::create_dir_all(per_host.join(&site.host))?;
         let unit_file = per_host.join(&site.host).join("tiertrack-reader.service");
         fs::write(unit_file, unit_of_reader(&reader.command, &config, &args).text())?;

@@ -5,6 +5,7 @@
 //! nodes.json   the token, and each command      data/ROLE-NAME/     a node's --data
 //! token        the first administrator's token  logs/ROLE-NAME.log  a node's log
 //! ca/          the authority                    fleet/              a copy of the fleet, for founding the roots
+//! reader.token the reader's own `view` token
 //! ```
 
 use std::fs::{self, File};
@@ -50,6 +51,10 @@ impl Folder {
 
     pub fn token_file(&self) -> PathBuf {
         self.0.join("token")
+    }
+
+    pub fn reader_token_file(&self) -> PathBuf {
+        self.0.join("reader.token")
     }
 
     pub fn plan_file(&self) -> PathBuf {

@@ -41,10 +41,14 @@ impl Supervisor {
     }
 
     /// Starts every node from the top down, and returns once all are ready. Fails if one dies first.
-    pub async fn start_all(&mut self) -> anyhow::Result<()> {
+    pub async fn start_all(&mut self, before_depots: impl Future<Output = ()>) -> anyhow::Result<()> {
         let (mut starting, mut unready) = (Vec::new(), Vec::new());
+        let mut before_depots = Some(before_depots);
         for role in [Role::Root, Role::Hub, Role::Depot] {
             self.await_ready(&mut starting, HEAD_START, |_| true).await?;
+            if let Some(work) = before_depots.take_if(|_| role == Role::Depot) {
+                tokio::time::timeout(HEAD_START, work).await.ok();
+            }
             for index in 0..self.nodes.len() {
                 if self.nodes[index].role == role {
                     self.start(index)?;

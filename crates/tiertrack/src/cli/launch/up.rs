@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures_util::FutureExt;
+use futures_util::future::OptionFuture;
 use tiertrack_archive::Location;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -110,6 +112,7 @@ pub(super) struct Launch {
     vault: Option<String>,
     reader: Option<Reader>,
     reader_process: Option<tokio::process::Child>,
+    reader_token: Option<AbortOnDropHandle<()>>,
     traces: Option<Traces>,
     feeder: Option<AbortOnDropHandle<()>>,
     _ports: Ports,
@@ -161,7 +164,7 @@ impl Launch {
         let program = std::env::current_exe()?;
         let mut nodes = plan.nodes(&program, &folder, &state);
         let reader = plan.readers.iter().find(|site| args.host.as_ref().is_none_or(|host| *host == site.host));
-        let reader = reader.map(|site| plan.reader(site, &program, &nodes, &folder.token_file()));
+        let reader = reader.map(|site| plan.reader(site, &program, &nodes, &state.reader_token_file()));
         if let Some(host) = &args.host {
             nodes.retain(|node| node.host == *host);
             ensure!(!nodes.is_empty() || reader.is_some(), "the plan has no nodes on {host}");
@@ -187,6 +190,7 @@ impl Launch {
             vault: plan.vault,
             reader,
             reader_process: None,
+            reader_token: None,
             traces,
             feeder: None,
             _ports: ports,
@@ -196,7 +200,12 @@ impl Launch {
 
     /// Starts the nodes and, once all are ready, their sensors. Then writes `nodes.json`.
     pub async fn start(&mut self) -> anyhow::Result<()> {
-        self.supervisor.start_all().await?;
+        // A token that is made now is in every depot's first config.
+        let file = self.state.reader_token_file();
+        let provision = self.reader.as_ref().map(|reader| reader.provide_token(self.token.clone(), file));
+        let (first_try, tries) = provision.unzip();
+        self.reader_token = tries;
+        self.supervisor.start_all(OptionFuture::from(first_try).map(drop)).await?;
         if let Some(reader) = &mut self.reader {
             // Readings and alarms do not need it.
             let started = reader.start(&self.state.reader_log()).await;

@@ -40,7 +40,10 @@ pub fn send(dump: &Path, depot: &Client) -> anyhow::Result<()> {
     }
     let [accepted, duplicate, pending] = counts;
     println!("{accepted} accepted, {duplicate} duplicate, {pending} pending, {rejected} rejected");
-    ensure!(rejected == 0, "some readings were rejected, so keep the dump");
+    ensure!(
+        rejected == 0,
+        "some readings were rejected, so keep the dump. Those of a sensor that has left need an administrator's token"
+    );
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use serde_json::{Value, json};
 
 use super::{covering, list, log, rows, source, start};
-use crate::common::{DEPOTS, Flow, Network, QUERIES, RUNTIME, Relay, SENSORS, now, succeeded, until};
+use crate::common::{DEPOTS, Flow, Network, QUERIES, RUNTIME, Relay, SENSORS, eventually, now, succeeded, until};
 
 #[test]
 fn secrets_are_readable_by_their_owner_only() {
@@ -22,16 +22,18 @@ fn secrets_are_readable_by_their_owner_only() {
 fn a_dry_run_changes_nothing_and_every_kind_of_change_is_audited() {
     let network = Network::start();
     let audit = || network.api("r1").get("/api/v1/audit").unwrap();
+    // It has the making of the reader's token.
+    let at_first = eventually("it has begun", || Some(audit()).filter(|it| list(it).len() == 1));
     fs::write(network.path("fleet/sensors.csv"), format!("{SENSORS}t4,d3,temperature\n")).unwrap();
     assert!(succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--dry-run"])).contains("t4"));
-    assert_eq!(audit(), json!([]));
+    assert_eq!(audit(), at_first);
 
     assert!(succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"])).contains("t4"));
     succeeded(network.cli("r1", &["token", "create", "screen", "--role", "view"]));
     succeeded(network.cli("r1", &["token", "revoke", "screen"]));
     succeeded(network.cli("r1", &["cert", "revoke", "--tls", network.node("d2").tls.to_str().unwrap()]));
     let entries = audit();
-    assert!(list(&entries).iter().map(|entry| &entry["who"]).eq(["admin"; 4]), "{entries}");
+    assert!(list(&entries).iter().map(|entry| &entry["who"]).eq(["admin"; 5]), "{entries}");
     assert!(list(&entries).is_sorted_by_key(|entry| -entry["time"].as_i64().unwrap()));
 }
 

@@ -12,6 +12,9 @@ use crate::http::{ApiError, Bearer, hash_at_depot};
 /// The request may send readings to this depot.
 pub struct MaySend;
 
+/// Whether the request may speak for sensors that have left this depot. A gateway's token may not, since they are another's now.
+pub struct MayRescue(pub bool);
+
 /// The request may read all of this depot's readings.
 pub struct MayRead;
 
@@ -25,6 +28,14 @@ impl FromRequestParts<Api> for MaySend {
             }
             Role::Send(_) | Role::Admin => Ok(MaySend),
         }
+    }
+}
+
+impl FromRequestParts<Api> for MayRescue {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
+        Ok(MayRescue(token(parts, api).await?.role == Role::Admin))
     }
 }
 

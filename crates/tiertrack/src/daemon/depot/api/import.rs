@@ -16,7 +16,7 @@ use tiertrack_import::{Choice, Error, Import, Options, Order, Reading, Summary};
 use tiertrack_query::{MAX_BATCH, MAX_NAME};
 use utoipa::{IntoParams, ToSchema};
 
-use super::access::{MaySend, Visitor};
+use super::access::{MayRescue, MaySend, Visitor};
 use super::readings::{self, Receipt, Sending};
 use super::{Api, body};
 use crate::daemon::excursions::units;
@@ -123,7 +123,7 @@ pub async fn preview(
 ))]
 pub async fn post(
     State(api): State<Api>,
-    may: MaySend,
+    may: (MaySend, MayRescue),
     visitor: Visitor,
     (Query(said), sending): (Query<Said>, Query<Sending>),
     request: Request,

@@ -17,7 +17,7 @@ use tiertrack_intake::Delivery;
 use tiertrack_intake::parse::BadBody;
 use utoipa::{IntoParams, ToSchema};
 
-use super::access::{MayRead, MaySend};
+use super::access::{MayRead, MayRescue, MaySend};
 use super::body::{Logged, Source};
 use super::budget::Account;
 use super::{Api, body};
@@ -77,7 +77,7 @@ pub struct Key {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Sending {
-    /// They are from the dump of a log. Those of a sensor that has since been retired or moved are then kept as pending, and not rejected.
+    /// They are from the dump of a log. With an administrator's token, those of a sensor that has since been retired or moved are then kept as pending, and not rejected.
     #[serde(default)]
     rescued: bool,
     /// They are old readings from a file. An excursion of theirs that ended before its sensor was in the fleet then pages nobody.
@@ -105,11 +105,11 @@ struct Rejection {
 ))]
 pub async fn post(
     State(api): State<Api>,
-    _: MaySend,
+    (_, MayRescue(may_rescue)): (MaySend, MayRescue),
     Query(sending): Query<Sending>,
     request: Request,
 ) -> Result<impl IntoResponse, ApiError> {
-    let origin = if sending.rescued { Origin::Rescued } else { Origin::Gateway };
+    let origin = if sending.rescued && may_rescue { Origin::Rescued } else { Origin::Gateway };
     let parse = move |(body, key, _): Source| {
         let mut delivery = Delivery::of_readings(body, key)?;
         (delivery.origin, delivery.is_history) = (origin, sending.history);

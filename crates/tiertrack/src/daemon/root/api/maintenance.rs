@@ -60,12 +60,13 @@ pub(super) async fn list(
     if maintenance.is_empty() {
         return Ok(Json(WindowList::default()));
     }
-    let (catalog, only) = (root.glance(|state| state.shared_catalog()).await, viewer.only.clone());
-    viewer.scan(&root, move || as_seen_with(&only, &catalog, maintenance)).await.map(Json)
+    let (catalog, who, only) =
+        (root.glance(|state| state.shared_catalog()).await, viewer.who.clone(), viewer.only.clone());
+    viewer.scan(&root, move || as_seen_by(&who, &only, &catalog, maintenance)).await.map(Json)
 }
 
-/// A token sees the windows that hold any of its sensors or are within its labels, and the note of one that holds no other.
-fn as_seen_with(only: &Selector, catalog: &Catalog, windows: Vec<MaintenanceWindow>) -> WindowList {
+/// A token sees the windows that hold any of its sensors or that it has made, and the note of one that holds no other's.
+fn as_seen_by(who: &str, only: &Selector, catalog: &Catalog, windows: Vec<MaintenanceWindow>) -> WindowList {
     let (is_own, mut list) = (catalog.having(&only.0), WindowList::default());
     for mut window in windows {
         let holds_any = |own| window.labels.sensors(catalog).any(|(depot, no)| is_own(depot, no) == own);
@@ -73,9 +74,13 @@ fn as_seen_with(only: &Selector, catalog: &Catalog, windows: Vec<MaintenanceWind
         if holds_others {
             window.note.clear();
         }
-        if holds_own || window.labels.is_within(only) {
+        let knows_its_labels =
+            only.is_all() || window.labels.is_within(only) && (window.by == who || window.labels.is_named_by(only));
+        if holds_own || knows_its_labels {
             // A list of sites or customers would name the others.
-            window.labels = window.labels.as_shown_to(only, catalog);
+            if !knows_its_labels {
+                window.labels = window.labels.as_shown_to(only, catalog);
+            }
             list.unmatched.extend((!holds_own).then(|| window.id.clone()));
             list.maintenance.push(window);
         }
@@ -145,11 +150,45 @@ pub(super) async fn end(
         let unknown = || ApiError::not_found(format!("there is no such maintenance of a sensor with {}", viewer.only));
         let window = record.maintenance().iter().find(|it| it.id == id).cloned().ok_or_else(unknown)?;
         if !are_own(&root, &viewer, &window.labels).await? {
-            let only = viewer.only.clone();
-            let seen = viewer.scan(&root, move || as_seen_with(&only, &catalog, vec![window])).await?;
+            let (who, only) = (viewer.who.clone(), viewer.only.clone());
+            let seen = viewer.scan(&root, move || as_seen_by(&who, &only, &catalog, vec![window])).await?;
             let shared = || ApiError::forbidden("that maintenance holds others' sensors too; ask an administrator");
             return Err(if seen.maintenance.is_empty() { unknown() } else { shared() });
         }
     }
     root.change(&viewer.author(), Change::Maintain(Maintenance::End(id))).await.map(|_| StatusCode::NO_CONTENT)
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor};
+
+    use super::*;
+
+    #[test]
+    fn a_customer_is_shown_no_depot_that_it_has_no_sensor_at_unless_it_named_that_itself() {
+        let sensor =
+            |name: &str| FleetSensor { name: format!("{name}-1"), depot: name.into(), labels: vec![name.into()] };
+        let fleet = Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: ["acme", "bolt"]
+                .map(|name| FleetDepot { name: name.into(), hub: "h".into(), labels: vec![] })
+                .into(),
+            sensor_labels: vec!["customer".into()],
+            sensors: ["acme", "bolt"].map(sensor).into(),
+            ..Fleet::default()
+        };
+        let (catalog, only) =
+            (Catalog::found(&fleet, &[].into()).unwrap(), Selector::from_iter([("customer", "acme")]));
+        let shown = |by: &str, depots: &[&str]| {
+            let labels = Selector::from_iter(depots.iter().map(|&it| ("depot", it))).completed_by(&only);
+            let (id, note) = Default::default();
+            let window = MaintenanceWindow { id, labels, from: 0, to: 1, note, by: by.into(), at: 0 };
+            let list = as_seen_by("ann", &only, &catalog, vec![window]);
+            String::from_iter(list.maintenance.iter().map(|it| it.labels.to_string()))
+        };
+        assert_eq!(shown("admin", &["acme", "bolt"]), "customer=acme, depot=acme");
+        assert_eq!(shown("admin", &["bolt"]), "");
+        assert_eq!(shown("ann", &["bolt"]), "customer=acme, depot=bolt");
+    }
 }
