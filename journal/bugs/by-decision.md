@@ -458,6 +458,7 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 
 [Judging every window, however late](../late-windows.md)
 
+- [A depot's slow clock made hours-old readings pass for current](slow-clock-hid-a-gateway-that-was-behind.md)
 - [An outage hid a sliding row's breach](outage-hid-a-sliding-rows-breach.md)
 - [A `too_late` that stood hid the next missed breach](standing-too-late-hid-the-next-breach.md)
 - [An edited query missed late breaches](edited-query-misses-late-breaches.md)

@@ -146,11 +146,16 @@ impl LogClock {
         if wall <= log + LONGEST_DOWNTIME || log < YEAR_2000 { log.max(wall) } else { log }
     }
 
-    /// How far log time may be ahead of the truth: of the [date](LogClock::date), or of the wall clock, in case it is the roots that are fast.
-    /// Until their time has been heard, a warrant's date is the only witness against a fast start.
+    /// How far log time may be ahead of the truth: of the [date](LogClock::date), or of the time that the wall clock and the roots last
+    /// agreed on, in case the roots have since run fast. Until their time has been heard, the witnesses against a fast start are the wall clock
+    /// and a warrant's date.
     pub fn lead(self, now: Now) -> i64 {
-        let warranted = self.warranted.filter(|_| self.root.is_none()).map(|it| it.at(now.mono));
-        (self.at(now) - warranted.into_iter().fold(self.date(now).min(now.wall.to_time()), Time::min)).max(0)
+        let witnesses = match self.root {
+            Some(_) => [self.agreed, None],
+            None => [Some(now.wall_offset()), self.warranted],
+        };
+        let least = witnesses.into_iter().flatten().map(|it| it.at(now.mono)).fold(self.date(now), Time::min);
+        (self.at(now) - least).max(0)
     }
 
     pub fn note_warrant(&mut self, now: Now, dated: Time) {

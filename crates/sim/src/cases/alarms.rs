@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use tiertrack_query::{Millis, Reading, Time};
 use tiertrack_root::{Command, RowName, Trouble, Verdicts};
 
-use super::fixtures::{CUT, MEND, count, hushed, now, plan, play, running, source};
+use super::fixtures::{CUT, DEPOT, MEND, count, hushed, now, plan, play, running, source};
 use crate::action::Action;
 use crate::alarms::Limits;
 use crate::clock::HOUR;
@@ -65,6 +65,16 @@ fn a_gateway_that_is_hours_behind_is_silent_and_clears_no_alarm_until_it_has_cau
     assert_eq!([Trouble::Breached(row()), Trouble::Silent("d1".into())].map(|it| stands(&world, it)), [Some(true); 2]);
     read_for(&mut world, 20, 240_000, COLD);
     assert_eq!([Trouble::Breached(row()), Trouble::Silent("d1".into())].map(|it| stands(&world, it)), [Some(false); 2]);
+}
+
+#[test]
+fn it_is_silent_too_at_a_depot_whose_own_clock_is_as_slow() {
+    for slow in [Action::Reboot { depot: 1, error: -4 * HOUR }, Action::SetClock { node: DEPOT, error: -4 * HOUR }] {
+        let mut world = watching(count(60_000), above(1e6));
+        play(&mut world, &[(slow, 30_000)]);
+        read_for(&mut world, 15, 3 * HOUR, WARM);
+        assert_eq!(source(&mut world).behind.len(), 2, "{slow:?}");
+    }
 }
 
 #[test]
