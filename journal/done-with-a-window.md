@@ -20,7 +20,8 @@ Three checks that copy nothing, and a world in which a depot's sensors change wh
 | A breach that more readings could undo needs a depot that has finished the window | 9 |
 
 Each world stops at its first failure, and 51 more stopped at a fault of the new world itself, so these are least counts. One seed also found [the half of a retired depot](bugs/past-had-half-of-a-retired-depot.md). The first check is judged in arrears:
-a row remembers how far it covered each depot when it settled, and fails when an earlier reading comes to count.
+a row remembers how far it covered each depot when it settled, and fails when an earlier reading comes to count. It passes over what an old image logs for a sensor that its depot had reported gone:
+the roots have the same bytes whether or not such an image is running, so those readings amend their windows as late ones do.
 
 ## The rule
 

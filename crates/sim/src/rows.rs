@@ -306,7 +306,11 @@ impl Watch {
                     // One that another disk had may have been logged again, and is then late.
                     let is_surely_prompt =
                         scene.has_kept_time && !truth.may_have_rebased() && true_time + CLOCK_TOLERANCE <= end;
-                    if logged.logged_at.max(true_time) <= end || is_surely_prompt {
+                    // An old image logs for a sensor that its depot had reported gone. No root can foresee that, so it is late too.
+                    let heard = scene.retirements.get(&(depot, sensor)).and_then(|it| truth.first_under(it.0));
+                    let is_of_old_image =
+                        truth.may_have_rebased() && heard.is_some_and(|it| it.time < logged.logged_at);
+                    if (logged.logged_at.max(true_time) <= end || is_surely_prompt) && !is_of_old_image {
                         self.last_prompt_reading.insert(cell, logged.logged_at);
                     }
                 }
