@@ -66,9 +66,9 @@ impl Lookup {
         Ok(())
     }
 
-    /// What it found, if it looked for that, and the first segment that it did not look in.
+    /// What it found, if it looked for that, and the first segment that it did not look in. It may take minutes, so it outlasts a trim.
     pub(crate) fn answer(&self, sought: Sought, now: &Reader) -> Option<(Option<Logged>, usize)> {
-        let is_same = self.reader.generation == now.generation
+        let is_same = self.reader.generation - self.reader.trims.0 == now.generation - now.trims.0
             && sought.after == self.after(sought.side)
             && Some(sought.to) >= self.reader.end.last_time;
         let found = match (self.found.get(&(sought.time, sought.sensor)).filter(|_| is_same)?, sought.side) {
@@ -78,7 +78,9 @@ impl Lookup {
             (Answer::Between(..), Side::At) => None,
             (&Answer::Between(_, after), Side::After) => after,
         };
-        Some((found, self.reader.len() - 1))
+        let trimmed = now.trims.1 - self.reader.trims.1;
+        let is_kept = |it: Logged| trimmed == 0 || now.start(0).is_ok_and(|first| first.logged_at < it.logged_at);
+        found.is_none_or(is_kept).then_some((found, (self.reader.len() - 1).saturating_sub(trimmed)))
     }
 
     /// Neighbours do not cross a break.

@@ -26,6 +26,8 @@ pub struct Reader {
     blocks: Arc<Vec<OnceLock<Times>>>,
     /// It changes whenever a place may come to mean another segment.
     pub(crate) generation: u64,
+    /// How many of those changes only dropped its first segments, and how many they dropped.
+    pub(crate) trims: (u64, usize),
     pub(crate) gaps: Arc<[Gap]>,
     /// The whole log.
     pub(crate) end: Checkpoint,
@@ -82,6 +84,7 @@ impl Reader {
             blocks: Arc::new(vec![OnceLock::new(); segments.len()]),
             segments,
             generation: 0,
+            trims: (0, 0),
             gaps: Arc::default(),
             end: Checkpoint::default(),
             cache: Arc::default(),

@@ -124,7 +124,8 @@ impl DiskLog {
             }
             names::sweep(&*disk)
         };
-        let dropped = drop_all();
+        let (dropped, (trims, trimmed)) = (drop_all(), self.synced.trims);
+        self.synced.trims = (trims + 1, trimmed + self.synced.len() - line.len());
         self.set_line(line);
         self.survey().and(dropped)
     }

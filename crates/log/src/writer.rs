@@ -169,7 +169,7 @@ impl DiskLog {
         Lookup::new(self.files().ok()?, readings)
     }
 
-    /// Takes a lookup's word for the segments that it went through, for as long as those stay as they are.
+    /// Takes a lookup's word for the segments that it went through, for as long as those stay as they are, or are only trimmed.
     pub fn prime(&mut self, lookup: Lookup) {
         self.primed = Some(lookup);
     }

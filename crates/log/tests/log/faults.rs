@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 
 use fastrand::Rng;
 use tiertrack_log::Disk;
-use tiertrack_query::{Log, Reading};
+use tiertrack_query::{Log, Reading, Side, Sought};
 
 use crate::faulty_disk::FaultyDisk;
 use crate::workload::{Model, Op, contains, open, ops, replayed};
@@ -202,4 +202,29 @@ fn after_a_lookup_duplicates_are_told_without_reading_a_file() {
     disk.state().reads = 0;
     (1..400).for_each(|time| assert_eq!(contains(&log, reading(time)), time < 300 && time % 3 != 0));
     assert_eq!(disk.state().reads, 0);
+}
+
+#[test]
+fn a_lookup_outlasts_a_trim_and_tells_of_nothing_that_has_gone() {
+    let disk = FaultyDisk::default();
+    let mut log = open(&disk).unwrap();
+    let reading = |time: i64| Reading { sensor: (time % 4) as u16, time, value: time };
+    (1..300).for_each(|time| log.append(time, 1, &[reading(time)]).unwrap());
+    let mut lookup = log.lookup((1..400).map(reading)).unwrap();
+    while !lookup.is_done() {
+        lookup.step().unwrap();
+    }
+    (300..400).for_each(|time| log.append(time, 1, &[reading(time)]).unwrap());
+    log.trim(100).unwrap();
+    log.prime(lookup);
+    let is_kept = |time| {
+        let sought = Sought { sensor: reading(time).sensor, time, side: Side::At, after: -1, to: i64::MAX };
+        log.nearest_kept(sought).unwrap().is_some()
+    };
+    assert!((300..400).all(is_kept));
+    disk.state().reads = 0;
+    assert!((100..300).all(is_kept));
+    assert_eq!(disk.state().reads, 0);
+    let gone_to = log.gaps()[0].to;
+    assert!((1..100).all(|time| is_kept(time) == (time > gone_to)));
 }
