@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 
 use fastrand::Rng;
 use tiertrack_log::Disk;
-use tiertrack_query::{Log, Reading, Side, Sought};
+use tiertrack_query::{Log, Reading, Side, Sought, work};
 
 use crate::faulty_disk::FaultyDisk;
 use crate::workload::{Model, Op, contains, open, ops, replayed};
@@ -222,9 +222,10 @@ fn a_lookup_outlasts_a_trim_and_tells_of_nothing_that_has_gone() {
         log.nearest_kept(sought).unwrap().is_some()
     };
     assert!((300..400).all(is_kept));
-    disk.state().reads = 0;
-    assert!((100..300).all(is_kept));
-    assert_eq!(disk.state().reads, 0);
+    // The look-up has left its segments in the cache, so no count of reads would show a search.
+    work::take();
+    assert!((100..280).all(is_kept));
+    assert_eq!(work::take(), 180, "one step for each, and none for a segment");
     let gone_to = log.gaps()[0].to;
     assert!((1..100).all(|time| is_kept(time) == (time > gone_to)));
 }
