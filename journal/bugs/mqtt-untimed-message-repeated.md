@@ -19,7 +19,7 @@ The test is `a_message_without_a_time_counts_once_though_the_broker_sends_it_aga
 
 A broker that uses an id again at once could still have a new message taken for a repeat: one with the same bytes, lost in flight before that ping was answered. Mosquitto goes round all 65,535 ids.
 The depot receives the same bytes whether its acknowledgement was lost or the next message was, so it cannot tell. But it notices such a broker, and from then on keeps each presumed repeat as a dead letter, which raises
-`rejecting`. The test is `a_repeat_that_may_be_a_new_message_is_kept_as_a_dead_letter`.
+`rejecting`. The test is `a_repeat_is_a_twin_at_a_broker_that_reuses_its_ids`.
 
 **Behind a large message,** a tester found, five repeats counted again. A message of over 128 KiB lost its mark as a repeat when it was cut short, and so passed for the first new one, which ends the records. It keeps the
 mark now, and is no dead letter if its topic is ignored. The test is `a_repeat_is_known_behind_one_that_is_too_large`.

@@ -26,7 +26,7 @@ All 25 files are gone. "The same" means that the body is unchanged, and is now e
 | A token sees through `previous` | `a_token_does_not_see_the_former_owners_last_value_through_previous` | Stricter |
 | A move that 0.4.0's upgrade forgot | `a_move_that_the_upgrade_to_0_4_forgot_gets_its_stays` | The same, but for an argument |
 | A broker's crash counts its queue twice | `changed_values_count_once_though_their_broker_crashes_after_handing_them_over` | The same. Without times it is an agreed limit, with only the simulator's excuse for a test |
-| A reused packet id | `a_broker_that_reuses_an_id_at_once_can_have_a_new_message_taken_for_a_repeat` | An agreed limit |
+| A reused packet id | `a_repeat_is_a_twin_until_its_broker_has_been_seen_to_go_round_its_ids` | An agreed limit |
 | Copies without MQTT 5 | `copies_count_once_at_a_broker_that_lacks_mqtt_5_and_refuses_a_filter_for_all_topics` | Stricter. The copy is a twin |
 | A message without a time, through a move | `a_message_without_a_time_counts_once_if_it_waits_for_one_depot_of_a_move` | Fixed as it was filed. **[Two narrower issues](../twins.md#what-is-left) are open** |
 | A slow clock that the roots share | `a_slow_clock_that_every_node_shares_rejects_true_readings_and_says_so` | An agreed limit |

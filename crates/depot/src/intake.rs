@@ -52,8 +52,6 @@ pub struct Receipt {
     pub rest_from: Option<usize>,
     /// The indexes of those that are pending, in no order.
     pub pending_items: Vec<usize>,
-    /// The indexes of those that an id has shown to be repeats.
-    pub repeats: Vec<usize>,
     /// The indexes of those among the rejected that [raise no alarm](Depot::is_expected).
     pub expected: Vec<usize>,
 }

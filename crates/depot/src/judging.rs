@@ -153,7 +153,7 @@ impl<'a, L: Log> Judge<'a, L> {
         stamping: Option<&Stamping>,
     ) -> Result<Verdict, IntakeError> {
         // It may be a repeat of one that is dated so much earlier, here or at another depot.
-        let (reach, across) = stamping.map_or((0, 0), |it| (it.stamp.reach(), it.stamp.reach_across_moves()));
+        let reach = stamping.map_or(0, |it| it.stamp.reach());
         let Incoming { sensor: name, time, value } = incoming;
         let numbers = self.depot.numbering.all_of_name(name);
         if numbers.is_empty() {
@@ -182,7 +182,7 @@ impl<'a, L: Log> Judge<'a, L> {
         let pending = self.depot.pending_value(name, time).or_else(|| suspicion.and_then(suspect));
         let may_have_crossed = reach > 0
             && !(self.origin.waives(Doubt::Move) || self.origin == Origin::Checked)
-            && self.depot.may_repeat_across_move(incoming, across);
+            && stamping.is_some_and(|it| self.depot.may_repeat_across_move(incoming, it.stamp));
         let placed = self.number(incoming, given.offered, stamping.map_or(Age::Fresh, |it| it.stamp.age()));
         let placed = placed.map(|(no, doubt)| (no, doubt.or(may_have_crossed.then_some(Doubt::Move))));
         let is_kept =

@@ -107,7 +107,7 @@ use self::session::Session;
 pub use self::silence::LastReading;
 use self::snapshots::Snapshots;
 pub use self::snapshots::{ConvertTotals, totals_to_bytes};
-pub use self::stamps::{Dating, Sending, Sent, TooWide};
+pub use self::stamps::{Dating, Handing, PacketIds, Sending, Sent, TooWide};
 use self::standing::Standing;
 use self::supply::Supplier;
 pub use self::supply::extract;
@@ -172,7 +172,7 @@ pub struct Depot<L> {
     sequel: Option<sequel::Search>,
     postponed_branches: BTreeSet<u64>,
     /// See [`Depot::note_kept`].
-    kept_read_to: Option<usize>,
+    kept_read_to: Option<(usize, tiertrack_query::Version)>,
     stamps: stamps::StampIndex,
     /// The log's, when this boot began.
     known_cuts: Vec<Cut>,

@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
-use tiertrack_depot::{Origin, Sent, TooWide};
+use tiertrack_depot::{Handing, Origin, Sent, TooWide};
 use tiertrack_mapping::{Captures, unmarked};
 use tiertrack_query::{MessageId, Time};
 
@@ -56,9 +56,16 @@ pub(crate) struct Ids {
     /// Nothing tells whether it is a copy of the equal one before it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_copy: bool,
+    #[serde(skip)]
+    pub handing: Option<Handing>,
 }
 
 impl Ids {
+    /// The earliest that a broker's message can have been published, unless that was just as it came.
+    pub fn waited_from(self) -> Option<Time> {
+        if let MessageId::Delivery { age, .. } = self.untimed { age.waited_from() } else { None }
+    }
+
     /// Gives each of one message's items its id and its place, in order.
     pub fn of_items<'a>(
         self,
@@ -80,7 +87,7 @@ impl Ids {
             let reading = batch.reading(index).filter(|_| !matches!(id, MessageId::None | MessageId::Frame { .. }));
             let count = reading.map(|it| places.entry((it.sensor, discriminant(&id))).and_modify(|it| *it += 1));
             let may_be_copy = self.may_be_copy && dating == Dating::OnArrival;
-            Sent { id, place: count.map_or(0, |it| *it.or_insert(0)), dating, may_be_copy }
+            Sent { id, place: count.map_or(0, |it| *it.or_insert(0)), dating, may_be_copy, handing: self.handing }
         })
     }
 }
@@ -203,5 +210,5 @@ impl Delivery {
 fn ids_of(key: Option<&[u8]>, body: &[u8]) -> Ids {
     let hash = |bytes| u64::from_le_bytes(*digest(&SHA256, bytes).as_ref().first_chunk().expect("SHA-256 is longer"));
     let id = key.map_or(MessageId::None, |key| MessageId::Key { key: hash(key), body: hash(body) as u32 });
-    Ids { timed: id, untimed: id, may_be_copy: false }
+    Ids { timed: id, untimed: id, ..Ids::default() }
 }

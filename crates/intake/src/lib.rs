@@ -74,7 +74,7 @@ impl Intake {
         if let Err(error) = intake.leftovers.move_to_inbox(&mut intake.inbox, depot) {
             tracing::error!(%error, "cannot take up the messages that an earlier release kept");
         }
-        depot.note_kept(now, intake.inbox.read_to());
+        depot.note_kept(now, intake.inbox.progress());
         intake.tend(depot, now);
         Ok(intake)
     }
@@ -103,7 +103,7 @@ impl Intake {
     fn work<L: Log>(&mut self, depot: &mut Depot<L>, now: Now) -> Result<(), IntakeError> {
         self.leftovers.move_to_inbox(&mut self.inbox, depot)?;
         let tended = self.inbox.tend(depot, now, &mut self.holders);
-        depot.note_kept(now, self.inbox.read_to());
+        depot.note_kept(now, self.inbox.progress());
         tended.and_then(|()| depot.check_ready())?;
         self.leftovers.move_to_log(depot, now)?;
         depot.follow_stamps(now)?.map_or(Ok(()), |bytes| Ok(self.files.replace(STAMP_INDEX, &bytes)?))
@@ -141,7 +141,7 @@ impl Intake {
             depot.note_malformed(now, Malformed { why: why.clone(), excerpt });
         }
         self.inbox.keep(depot, now, delivery, (&taken.receipt.rejected, &sorting.unused));
-        depot.note_kept(now, self.inbox.read_to());
+        depot.note_kept(now, self.inbox.progress());
         // A sender is not told of what is unused, so that has no index.
         if delivery.is_request() {
             let rejected = taken.receipt.rejected.iter_mut();
@@ -179,8 +179,8 @@ fn log_all_but<L: Log>(
     let undated = items.iter().zip(&sent).filter(|it| it.1.dating == parse::Dating::OnArrival);
     let last: Option<Time> = undated.filter_map(|it| it.0.as_ref().ok().map(|reading| reading.time)).max();
     if let Some(indexes) = indexes {
-        let Receipt { rest_from, rejected, pending_items, repeats, expected, .. } = &mut receipt;
-        let all = rest_from.iter_mut().chain(pending_items).chain(repeats).chain(expected);
+        let Receipt { rest_from, rejected, pending_items, expected, .. } = &mut receipt;
+        let all = rest_from.iter_mut().chain(pending_items).chain(expected);
         all.chain(rejected.iter_mut().map(|it| &mut it.0)).for_each(|index| *index = indexes[*index]);
         for (index, reading, why) in batch.tagged().filter_map(|(at, it, _)| Some((at, it, refused.get(&at)?))) {
             depot.note_rejection(now, Reason::TwoMeasurements, why, reading.sensor);

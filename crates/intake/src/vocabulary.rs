@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Included, Unbounded};
-use std::sync::Arc;
 
-use tiertrack_mapping::Mappings;
+use tiertrack_mapping::{Mappings, Route};
 use tiertrack_query::{Layout, Time, Version};
 
 use crate::parse::KnownLines;
@@ -28,6 +27,8 @@ pub struct Vocabulary {
     pub mappings: Mappings,
     /// The filters of its former mappings, oldest first, each with the version that replaced those.
     pub former_filters: Vec<(Version, Vec<String>)>,
+    /// Those mappings, each with when it was replaced.
+    pub former_mappings: Vec<(Time, Mappings)>,
     pub known_lines: KnownLines,
     /// The depot itself has been retired.
     pub is_closed: bool,
@@ -36,9 +37,13 @@ pub struct Vocabulary {
 impl Vocabulary {
     /// `layout` is in the log's numbers.
     pub fn new(layout: &Layout) -> Vocabulary {
-        let filters = |texts: &[Arc<str>]| Vec::from_iter(Mappings::load(texts.iter().map(|it| &**it)).0.filters());
-        let former_filters = layout.history.mappings.iter().map(|(until, texts)| (*until, filters(texts))).collect();
-        Vocabulary { fleet: layout.fleet, former_filters, ..Vocabulary::as_of(layout, Version::MAX) }
+        let (history, mut vocabulary) = (&layout.history, Vocabulary::as_of(layout, Version::MAX));
+        for (until, texts) in &history.mappings {
+            let mappings = Mappings::load(texts.iter().map(|it| &**it)).0;
+            vocabulary.former_filters.push((*until, Vec::from_iter(mappings.filters())));
+            vocabulary.former_mappings.push((history.time_of(*until), mappings));
+        }
+        Vocabulary { fleet: layout.fleet, ..vocabulary }
     }
 
     /// What it would have been under an earlier version of the fleet.
@@ -69,9 +74,15 @@ impl Vocabulary {
             last_move: left.map(|it| it.1.version).max().unwrap_or(0),
             mappings,
             former_filters: Vec::new(),
+            former_mappings: Vec::new(),
             known_lines: KnownLines::default(),
             is_closed: false,
         }
+    }
+
+    /// Whether mappings that have been replaced since this time read a topic.
+    pub fn has_mapped_since(&self, topic: &str, time: Time) -> bool {
+        self.former_mappings.iter().any(|(until, it)| time <= *until && matches!(it.route(topic), Route::Mapped(..)))
     }
 
     pub fn is_sensor(&self, name: &str) -> bool {

@@ -59,6 +59,11 @@ impl FleetHistory {
 }
 
 impl SiteHistory {
+    /// The version that brought its present mappings.
+    pub fn last_remapping(&self) -> Version {
+        self.mappings.last().map_or(0, |it| it.0)
+    }
+
     /// The founding, and a version whose time an earlier release did not keep, count as long ago.
     pub fn time_of(&self, version: Version) -> Time {
         self.applied.iter().rfind(|it| it.0 <= version).map_or(0, |it| it.1)

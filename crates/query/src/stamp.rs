@@ -144,6 +144,10 @@ impl Stamp {
         Stamp { id: MessageId::Twin { hash, since, at }, place: 0, ..self }
     }
 
+    pub fn is_dated_under_a_key(&self) -> bool {
+        self.stated.is_none() && matches!(self.id, MessageId::Key { .. })
+    }
+
     /// Whether another depot may have made a reading of the same message, which only its nearness would show.
     pub fn may_have_twin(&self) -> bool {
         self.stated.is_none() && !matches!(self.id, MessageId::Twin { .. })

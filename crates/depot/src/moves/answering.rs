@@ -288,6 +288,7 @@ impl<L: Log> Depot<L> {
             outcomes.push(match found {
                 _ if is_rival => Outcome::Conflict,
                 Found::There(logged) => Outcome::of(point.value, Some(logged.value)),
+                Found::Absent if self.holds_other_change(Incoming { sensor, time, value }) => Outcome::Conflict,
                 Found::Absent => Outcome::Absent,
                 Found::Lacks(gap) if self.fetch_gap(gap) && may_wait => {
                     *awaits = Some(gap.end);

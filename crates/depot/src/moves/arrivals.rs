@@ -161,7 +161,7 @@ impl<L: Log> Depot<L> {
     }
 
     /// The sensor's next reading that counts, if it has one. `None` if that may be in a gap.
-    pub(super) fn next_counted(&self, sensor: &str, after: Time) -> io::Result<Option<Option<Point>>> {
+    pub(crate) fn next_counted(&self, sensor: &str, after: Time) -> io::Result<Option<Option<Point>>> {
         match self.log.reading_after(self.numbers_of(sensor), after, Time::MAX) {
             Err(error) if gap_in(&error, &self.log).is_some() => Ok(None),
             next => Ok(Some(next?.map(|it| Point { time: it.time, value: it.value }))),

@@ -156,7 +156,7 @@ impl<L: Log> Depot<L> {
                 routes.entry(Route::Pass(left.now_at.0)).or_default().push((no, times));
             } else if wait == Wait::MovedHere {
                 // A depot has counted nothing that is dated after the sensor last left it, though a repeat may be.
-                let reach = self.pending.reach_across_moves(no);
+                let reach = self.pending.reach_across_moves(no, self.came_at(no));
                 let mut earlier = Vec::from_iter(
                     stay.earlier.iter().map(|(&depot, &moved_at)| (moved_at.saturating_add(reach), depot)),
                 );
@@ -256,7 +256,9 @@ impl<L: Log> Depot<L> {
         self.mark_pending(now, &[with(Outcome::Taken), with(Outcome::Alike)].concat())?;
         let is_deepened = !with(Outcome::TellMore).is_empty()
             && std::mem::replace(&mut self.errands.0.entry(route.clone()).or_default().depth, Depth::All) != Depth::All;
-        let mut settled = usize::from(is_deepened) + self.resolve(now, &with(Outcome::Taken))?;
+        // This comes first, since one that the other depot seems to have may move on with the rest.
+        let shifted = if let Route::Check(..) = route { self.shift_changes(now, &with(Outcome::Conflict))? } else { 0 };
+        let mut settled = usize::from(is_deepened) + shifted + self.resolve(now, &with(Outcome::Taken))?;
         let (mut absent, mut unknown) = (with(Outcome::Absent), flight.unknown.clone());
         if matches!(route, Route::Check(..)) {
             settled += self.keep_as_twins(now, &with(Outcome::Alike))?;

@@ -118,6 +118,11 @@ impl<L: Log> Depot<L> {
             .min(self.answer_order_if_due(now))
     }
 
+    /// When a move began the stay that this number is of.
+    pub(crate) fn came_at(&self, no: SensorNo) -> Option<Time> {
+        stays_of(&self.numbering, self.name_of(no)).find(|it| it.0.contains(&no))?.1.came
+    }
+
     /// Whether a move has ended the stay that this number is of. A retirement in between does not begin another.
     pub(crate) fn has_left(&self, no: SensorNo) -> bool {
         stays_of(&self.numbering, self.name_of(no)).any(|(numbers, stay)| numbers.contains(&no) && stay.left.is_some())

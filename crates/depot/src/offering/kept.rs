@@ -1,4 +1,4 @@
-//! The last branch of an offering: the messages that were kept for sensors of which the depot had yet to hear.
+//! The last branch of an offering: the messages that were kept for sensors or mappings of which the depot had yet to hear.
 //!
 //! They are logged as a linked depot would have logged them, each after word of the fleet that was in force when it came. That is before the
 //! log hears of the present fleet, and before any live reading, report or release. The depot cannot read messages, so it waits for whoever
@@ -26,8 +26,8 @@ pub struct KeptReading {
 
 impl<L: Log> Depot<L> {
     /// Call at the start, before anything else, and whenever it changes: the kept messages have been read for the log's first so many
-    /// sensors. `None` says that there are none.
-    pub fn note_kept(&mut self, now: Now, read_to: Option<usize>) {
+    /// sensors, and by the mappings of this version. `None` says that there are none.
+    pub fn note_kept(&mut self, now: Now, read_to: Option<(usize, Version)>) {
         if std::mem::replace(&mut self.kept_read_to, read_to) != read_to && self.has_unread_kept() {
             self.offer_any_branches(now.mono);
         }
@@ -54,7 +54,9 @@ impl<L: Log> Depot<L> {
     }
 
     pub(crate) fn has_unread_kept(&self) -> bool {
-        self.kept_read_to.is_some_and(|known| self.stays_since(known).next().is_some())
+        let remapped_in = self.numbering.layout.history.last_remapping();
+        self.kept_read_to
+            .is_some_and(|(known, mapped)| self.stays_since(known).next().is_some() || mapped < remapped_in)
     }
 
     /// Whether it does nothing more until the kept messages have been [offered](Depot::offer_kept), and it has been [told](Depot::note_kept).

@@ -35,6 +35,8 @@ pub struct PendingIndex {
     suspect_stamps: BTreeMap<Kept, Stamp>,
     /// By sensor, the furthest that any of the first has reached across moves, since it last had none.
     reaches: BTreeMap<SensorNo, Millis>,
+    /// The same for the latest time of any that has a key, and was kept for a move.
+    keyed_to: BTreeMap<SensorNo, Time>,
     /// `None` until it has read a log, and after a failure.
     seen: Option<Seen>,
 }
@@ -63,7 +65,8 @@ impl PendingIndex {
             Some(seen) if seen.spans == *spans && tip.facts.last_at < Some(seen.last_time) => {}
             Some(seen) => self.read(log, seen.last_time..=last_time, seen.records)?,
             None => {
-                (self.kept, self.suspect, self.stamps, self.suspect_stamps, self.reaches) = Default::default();
+                (self.kept, self.suspect, self.stamps, self.suspect_stamps, self.reaches, self.keyed_to) =
+                    Default::default();
                 spans.to_read().into_iter().try_for_each(|(from, to)| self.read(log, from..=to, 0))?;
             }
         }
@@ -96,6 +99,9 @@ impl PendingIndex {
                     set.insert(kept);
                     if let Some(stamp) = finder.of(reading) {
                         stamps.insert(kept, stamp);
+                        if doubt == Doubt::Move && stamp.is_dated_under_a_key() {
+                            self.keyed_to.entry(sensor).and_modify(|it| *it = time.max(*it)).or_insert(time);
+                        }
                         if !doubt.awaits_operator() {
                             let reach = self.reaches.entry(sensor).or_default();
                             *reach = stamp.reach_across_moves().max(*reach);
@@ -111,6 +117,7 @@ impl PendingIndex {
                     }
                     if self.stamps.range(bounds(it.sensor, Time::MIN..=Time::MAX)).next().is_none() {
                         self.reaches.remove(&it.sensor);
+                        self.keyed_to.remove(&it.sensor);
                     }
                 }
                 _ => {}
@@ -133,8 +140,10 @@ impl PendingIndex {
     }
 
     /// None of a sensor's reaches further. A depot that a check leaves out is never asked later, so this must hold for all.
-    pub fn reach_across_moves(&self, sensor: SensorNo) -> Millis {
-        self.reaches.get(&sensor).copied().unwrap_or(0)
+    /// The sensor `came` here at that time.
+    pub fn reach_across_moves(&self, sensor: SensorNo, came: Option<Time>) -> Millis {
+        let keyed = self.keyed_to.get(&sensor).zip(came).map(|(to, came)| to - came);
+        self.reaches.get(&sensor).copied().max(keyed).unwrap_or(0)
     }
 
     /// The suspect ones too.

@@ -167,7 +167,7 @@ impl<L: Log> Depot<L> {
     /// A sensor's reading waits for the first of these whose time it is not past.
     fn waits(&self, no: SensorNo, can_judge_to: Time, gaps: &[Gap]) -> [(Wait, Time); 7] {
         let (stay, reach) = (self.latest_stay(self.name_of(no)), self.pending.reach(no));
-        let across = self.pending.reach_across_moves(no);
+        let across = self.pending.reach_across_moves(no, self.came_at(no));
         let newest_in_gap = gaps.iter().map(|&gap| self.reach_of_gap(gap, reach)).max().unwrap_or(-1);
         let retired_at = self
             .worked_to(self.numbering.relabels.last(no))

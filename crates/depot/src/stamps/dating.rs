@@ -9,6 +9,7 @@ use tiertrack_query::{FRAME_REPEATS_WITHIN, Found, Log, MAX_BATCH, MessageId, Se
 
 use super::clashes::is_depots;
 use super::index::Heading;
+use super::replays::Weighed;
 use super::sightings::{Sighting, Sightings, Standing};
 use super::{Dating, Sent, StampReader};
 use crate::intake::Item;
@@ -47,6 +48,8 @@ pub struct Dater<'a, L> {
     pub(super) fitted: HashMap<(SensorNo, Time), i64>,
     /// By name, what the log shows of when its next message from a broker can have been published.
     pub(super) published_from: HashMap<SensorNo, Time>,
+    /// By name, the packet id of its last reading, if that came from a broker without a time.
+    pub(super) last_ids: HashMap<SensorNo, Option<u16>>,
     pub(super) own_stamps: StampReader,
     /// By name, the time and the value of the batch's newest reading whose time may repeat.
     pub(super) newest: HashMap<SensorNo, (Time, i64)>,
@@ -54,7 +57,7 @@ pub struct Dater<'a, L> {
 
 impl<'a, L: Log> Dater<'a, L> {
     pub fn new(depot: &'a Depot<L>, now: Now) -> Self {
-        let (taken, given, fitted, published_from, own_stamps, newest) = Default::default();
+        let (taken, given, fitted, published_from, last_ids, own_stamps, newest) = Default::default();
         let (is_one_request, is_from_elsewhere, sightings) = (false, false, Sightings::new(depot));
         Dater {
             depot,
@@ -66,6 +69,7 @@ impl<'a, L: Log> Dater<'a, L> {
             given,
             fitted,
             published_from,
+            last_ids,
             own_stamps,
             newest,
         }
@@ -95,7 +99,7 @@ impl<'a, L: Log> Dater<'a, L> {
         arrival: impl Fn(Incoming) -> Time,
     ) -> io::Result<Vec<Option<Stamping>>> {
         let (mut all, horizon) = (Vec::with_capacity(sent.len()), self.depot.date(self.now) + READING_AHEAD);
-        for (item, &Sent { id, place, dating, may_be_copy }) in items.iter_mut().zip(sent) {
+        for (item, &Sent { id, place, dating, may_be_copy, handing }) in items.iter_mut().zip(sent) {
             let named =
                 item.as_mut().ok().and_then(|it| Some((*self.depot.numbering.all_of_name(it.sensor).first()?, it)));
             let Some((name, reading)) = named else {
@@ -110,11 +114,13 @@ impl<'a, L: Log> Dater<'a, L> {
                 || self.newest.contains_key(&name)
                 || self.depot.may_be_a_change(*reading);
             let first = if may_repeat { self.first_sending(name, stamp, *reading)? } else { None };
+            let Weighed { first, id, is_twin } = self.weigh((name, *reading), (stamp, first), handing)?;
+            let may_be_copy = may_be_copy || is_twin;
             reading.time = match (first, dating) {
                 (Some(first), _) => first,
                 (None, Dating::Stated) => reading.time,
                 (None, Dating::Repeatable) if reading.time > self.depot.takes_readings_to(self.now) => reading.time,
-                (None, Dating::Repeatable) => self.time_of_change(name, *reading)?,
+                (None, Dating::Repeatable) => self.time_of_change(name, *reading)?.0,
                 (None, Dating::OnArrival) => self.free_time(name, reading.sensor, arrival(*reading), horizon),
             };
             if reading.time < horizon || dating == Dating::OnArrival {
@@ -125,7 +131,7 @@ impl<'a, L: Log> Dater<'a, L> {
                 let newest = self.newest.entry(name).or_insert((reading.time, reading.value));
                 *newest = if newest.0 < reading.time { (reading.time, reading.value) } else { *newest };
             }
-            let stamp = Stamp { time: reading.time, ..stamp };
+            let stamp = Stamp { id, time: reading.time, ..stamp };
             let is_plain = id == MessageId::None && stated == Some(reading.time);
             if first.is_none() && !is_plain && (stated.is_some() || !self.is_one_request) {
                 self.sightings.add(name, stamp, reading.value);

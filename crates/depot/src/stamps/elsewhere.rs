@@ -1,7 +1,8 @@
 //! A message may have counted where this log cannot see: at the depot that its sensor has just left, or in log that is out of reach.
 //!
 //! A reading with a stamp can be a repeat of one that is dated up to its [reach](Stamp::reach) earlier. So it is pending for that much
-//! longer after either, until the other side has been searched by its id.
+//! longer after either, until the other side has been searched by its id. A gateway may have been out of reach since a move, so for a key
+//! that runs from the first reading of the stay.
 
 use std::io;
 
@@ -13,9 +14,31 @@ use crate::{Depot, Incoming, IntakeError};
 
 impl<L: Log> Depot<L> {
     /// Whether an earlier depot may have counted the same message under an earlier time.
-    pub(crate) fn may_repeat_across_move(&self, Incoming { sensor, time, .. }: Incoming, reach: Millis) -> bool {
+    pub(crate) fn may_repeat_across_move(&self, Incoming { sensor, time, .. }: Incoming, stamp: Stamp) -> bool {
         let stay = self.open_stay(sensor, time).filter(|it| !it.1.earlier.is_empty());
-        stay.and_then(|it| it.1.came).is_some_and(|came| time <= came.saturating_add(reach))
+        let Some((first, came)) = stay.and_then(|(numbers, it)| Some((numbers[0], it.came?))) else { return false };
+        let began = self.stamps.stays_began.get(&first).filter(|_| stamp.is_dated_under_a_key());
+        time <= began.map_or(came, |&it| it.max(came)).saturating_add(stamp.reach_across_moves())
+    }
+
+    /// Finds out when each of these sensors first read after it was moved here. One that has not does so at this time.
+    pub(super) fn note_first_readings<'a>(
+        &mut self,
+        names: impl Iterator<Item = &'a str>,
+        now: Time,
+    ) -> io::Result<()> {
+        for name in names {
+            let stay = self.open_stay(name, now).and_then(|(numbers, it)| Some((numbers, it.came?)));
+            let Some((numbers, came)) = stay.filter(|it| !self.stamps.stays_began.contains_key(&it.0[0])) else {
+                continue;
+            };
+            let pending = numbers.iter().filter_map(|&no| Some(self.pending.within(no, came + 1..=now).next()?.time));
+            // What is out of reach is old.
+            let counted = self.next_counted(name, came)?.map_or(Some(came), |next| next.map(|it| it.time));
+            let (first, began) = (numbers[0], pending.chain(counted).fold(now, Time::min));
+            self.stamps.stays_began.insert(first, began);
+        }
+        Ok(())
     }
 
     /// The last gap that may have another sending of a message with this time.

@@ -96,6 +96,9 @@ pub struct StampIndex {
     /// By the first number of its name, the last time that each sensor's readings were given. That may be late, and so not its newest.
     #[serde(skip)]
     pub(crate) last_dates: HashMap<SensorNo, Time>,
+    /// By the first number of a stay that a move began, the time of its first reading, once that has been sought.
+    #[serde(skip)]
+    pub(super) stays_began: HashMap<SensorNo, Time>,
     /// The records that it has read since it was last saved, and when that was.
     #[serde(skip)]
     unsaved: (u64, Option<Mono>),

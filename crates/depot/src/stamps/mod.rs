@@ -12,6 +12,7 @@ mod dating;
 mod elsewhere;
 mod index;
 mod marks;
+mod replays;
 mod sightings;
 
 use std::io;
@@ -27,6 +28,7 @@ use tiertrack_query::{
 pub(crate) use self::clashes::as_told;
 pub(crate) use self::dating::{Dater, Stamping};
 pub(crate) use self::index::StampIndex;
+pub use self::replays::{Handing, PacketIds};
 use crate::intake::{Item, Offer};
 use crate::{Depot, IntakeError, Origin, Receipt};
 
@@ -62,6 +64,8 @@ pub struct Sent {
     pub dating: Dating,
     /// It has no time, and may be a broker's copy of the equal message before it.
     pub may_be_copy: bool,
+    /// If it has just come from a broker, under a packet id.
+    pub handing: Option<Handing>,
 }
 
 /// Items as their sender has just brought them.
@@ -123,7 +127,6 @@ impl<L: Log> Depot<L> {
             self.sealed = self.sealed.max(whole.logged_at.unwrap_or(-1));
         }
         whole.logged_at.into_iter().for_each(|time| self.tell_if_retired(now.mono, time));
-        whole.repeats.extend((0..stamps.len()).filter(|&no| stamps[no].is_some_and(|it| it.is_repeat)));
         Ok(whole)
     }
 
@@ -137,12 +140,17 @@ impl<L: Log> Depot<L> {
         self.follow_pending()?;
         let clock = self.clock.at(now);
         if key.is_some() {
+            let undated = items.iter().zip(sent).filter(|it| it.1.dating == Dating::OnArrival);
+            self.note_first_readings(undated.filter_map(|it| Some(it.0.as_ref().ok()?.sensor)), self.date(now))?;
             let (from, may_be_redated) =
                 (self.before_resets(clock, KEYS_FETCHED), sent.iter().any(|it| it.dating != Dating::Stated));
             self.search_stamps(if may_be_redated && self.stamps.has_room_for_keys() { -1 } else { from })?;
             if may_be_redated && self.fetch_log(now, from, Time::MAX) {
                 return Err(IntakeError::Searching);
             }
+        }
+        if Dater::new(self, now).has_any_gone_back(items, sent)? {
+            self.search_stamps(self.searched_for(now, 0))?;
         }
         let Some(from) = self.earliest_sending(now, items, sent) else { return Ok(()) };
         self.search_stamps(from)?;

@@ -65,7 +65,7 @@ struct Original {
     /// Its own, and those of its copies so far.
     ids: Vec<usize>,
     #[serde(skip)]
-    is_old: bool,
+    came_at: Time,
 }
 
 /// The messages of which copies may yet come, oldest first.
@@ -74,7 +74,7 @@ pub struct Originals(VecDeque<Original>);
 
 impl Originals {
     /// Call once for each message in turn, with the ids that it carries. A broker that sends no copies gives it all of them.
-    pub fn is_copy(&mut self, message: &Publication, ids: &[usize]) -> bool {
+    pub fn is_copy(&mut self, message: &Publication, ids: &[usize], now: Time) -> bool {
         // A retained message comes only for the filter that has just been asked for.
         if message.is_retained || ids.iter().all(|id| id & ANY_OVERLAP == 0) {
             return false;
@@ -87,17 +87,22 @@ impl Originals {
             return true;
         }
         self.0.drain(..self.0.len().saturating_sub(MOST_ORIGINALS - 1));
-        self.0.push_back(Original { hash, ids: ids.to_vec(), is_old: false });
+        self.0.push_back(Original { hash, ids: ids.to_vec(), came_at: now });
         false
     }
 
-    /// Forgets those from before the last call. The broker must have had ample time since to send their copies.
-    pub fn age(&mut self) {
-        self.0.retain_mut(|it| !std::mem::replace(&mut it.is_old, true));
+    /// All the first one's copies have come once the depot has caught up past this time, on a connection that began at that one.
+    pub fn first_due(&self, connected_at: Time) -> Option<Time> {
+        self.0.front().map(|it| it.came_at.max(connected_at) + COPIES_WITHIN)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// Forgets those of which no copy can still come. Returns whether there were any.
+    pub fn forget(&mut self, connected_at: Time, caught_up_to: Time) -> bool {
+        let count = self.0.len();
+        while self.first_due(connected_at).is_some_and(|due| due < caught_up_to) {
+            self.0.pop_front();
+        }
+        self.0.len() < count
     }
 }
 
@@ -163,7 +168,7 @@ mod tests {
         let is_read = |(filter, payload): &(&str, &str)| {
             let message =
                 Publication { topic: "dock/door".into(), payload: payload.to_string().into(), ..Default::default() };
-            !originals.is_copy(&message, &[ids[usize::from(*filter == "b")]])
+            !originals.is_copy(&message, &[ids[usize::from(*filter == "b")]], 0)
         };
         messages.split(' ').map(|it| it.split_at(1)).filter(is_read).map(|it| it.1).collect()
     }

@@ -27,7 +27,7 @@ use self::former::Former;
 use self::queue_end::QueueEnd;
 use self::redeliveries::Redeliveries;
 use crate::delivery::{Ids, Message};
-use crate::parse::{self, BadBody, Batch, Dating, Published};
+use crate::parse::{self, BadBody, Batch, Published};
 use crate::vocabulary::Vocabulary;
 use crate::{Delivery, Files, Form};
 
@@ -78,6 +78,14 @@ impl Group {
     pub fn source_of(&self, index: usize) -> usize {
         self.sources[self.delivery.messages.partition_point(|it| it.items.end <= index)]
     }
+
+    /// Once it has been logged: why each of its messages is unusable, if it is.
+    pub fn troubles(&self, receipt: Receipt) -> Vec<Option<String>> {
+        let (mut troubles, expected) = (self.troubles.clone(), HashSet::<_>::from_iter(receipt.expected));
+        let rejected = receipt.rejected.into_iter().filter(|it| !expected.contains(&it.0));
+        rejected.for_each(|(index, why)| _ = troubles[self.source_of(index)].get_or_insert(why));
+        troubles
+    }
 }
 
 /// Files that are to be replaced, by name. It may be done on another thread.
@@ -91,7 +99,7 @@ pub struct Listener {
     /// The broker may have a filter for all topics.
     has_all_topics: bool,
     former: Former,
-    pub redeliveries: Redeliveries,
+    redeliveries: Redeliveries,
     queue_end: QueueEnd,
     /// See [`Vocabulary::last_move`].
     last_move: Version,
@@ -152,13 +160,18 @@ impl Listener {
             let excerpt = || format!("{}: {}", parse::excerpt(&message.topic), parse::excerpt(&message.payload));
             let (published, is_complaint) = (self.published(message), message.payload.is_empty() && trouble.is_some());
             let route = vocabulary.mappings.route(&published.topic);
-            if !is_complaint && self.passes_over(&published, vocabulary) {
+            // A wider filter may bring its topic all the same.
+            let was_mapped = matches!(route, Route::Unmapped)
+                && published.filters().next().is_none()
+                && ids.waited_from().is_some_and(|from| vocabulary.has_mapped_since(&published.topic, from));
+            if !is_complaint && !was_mapped && self.passes_over(&published, vocabulary) {
                 if let Route::Ignored(pattern) = route {
                     batch.note_extra(&format!("topic {pattern}"));
                 }
                 continue;
             }
-            let is_orphan = matches!(route, Route::Unmapped) && self.former.was_for_a_mapping(&published.topic);
+            let is_orphan =
+                was_mapped || matches!(route, Route::Unmapped) && self.former.was_for_a_mapping(&published.topic);
             let why = "it was queued for a mapping that has since changed or gone";
             let (trouble, first) = (trouble.clone().or_else(|| is_orphan.then(|| why.to_owned())), batch.iter().len());
             let fits = |own: Batch| if first + own.iter().len() > MAX_BATCH { Err(BadBody::TooMany) } else { Ok(own) };
@@ -203,27 +216,6 @@ impl Listener {
         Group { delivery, sources, troubles, copied }
     }
 
-    /// Once a group has been logged: why each of its messages is unusable, if it is. Also those of them that may have been lost as repeats.
-    pub fn troubles(&self, all: &[Received], group: Group, receipt: Receipt) -> (Vec<Option<String>>, Vec<usize>) {
-        let (mut troubles, mut doubted) = (group.troubles.clone(), Vec::new());
-        let (delivery, source_of) = (&group.delivery, |index| group.source_of(index));
-        for &index in receipt.repeats.iter().filter(|_| self.redeliveries.reuses_ids()) {
-            let (source, dating) = (source_of(index), delivery.batch.dating(index));
-            // A changed value is known by its time too, unless it is not even marked.
-            let is_in_doubt =
-                dating == Dating::OnArrival || dating == Dating::Repeatable && !all[source].message.is_marked;
-            if is_in_doubt && troubles[source].is_none() {
-                let why = "it is taken for a repeat, but may be new, since this broker uses packet ids again at once";
-                troubles[source] = Some(why.to_owned());
-                doubted.push(source);
-            }
-        }
-        let expected = HashSet::<_>::from_iter(receipt.expected);
-        let rejected = receipt.rejected.into_iter().filter(|it| !expected.contains(&it.0));
-        rejected.for_each(|(index, why)| _ = troubles[source_of(index)].get_or_insert(why));
-        (troubles, doubted)
-    }
-
     /// What a broker sends to nobody again: the messages at QoS 0. Those that came before them for the same sensors
     /// go in first, though they have not been acknowledged, since any without times would be dated in the wrong order when they came again.
     pub fn unrepeated(&self, groups: &mut VecDeque<Vec<Received>>, vocabulary: &Vocabulary, now: Time) {
@@ -263,5 +255,54 @@ impl Listener {
 
     fn parse(&self, message: &Publication, vocabulary: &Vocabulary, now: Time) -> Result<Batch, BadBody> {
         self.published(message).read(now, vocabulary, &|name, _| vocabulary.is_sensor(name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_mapping::Mappings;
+
+    use super::*;
+    use crate::MemoryFiles;
+
+    const NOW: Time = 1_800_000_000_000;
+
+    fn mappings(text: &str) -> Mappings {
+        Mappings::load(tiertrack_mapping::parse_file(text, &|_| true).unwrap().iter().map(|it| &*it.text)).0
+    }
+
+    /// Whether a message is rejected, if it comes at once on a connection that is new or resumed.
+    fn is_rejected(vocabulary: Vocabulary, is_resumed: bool, (topic, payload): (&'static str, &'static str)) -> bool {
+        let mut listener = Listener::open(&MemoryFiles::default(), vec!["readings/#".into()], None).unwrap();
+        let vocabulary = Arc::new(Vocabulary { working: ["door".to_owned()].into(), ..vocabulary });
+        listener.connected(is_resumed, NOW);
+        let message =
+            Publication { topic: topic.into(), payload: payload.into(), packet_id: Some(1), ..Default::default() };
+        let received = listener.came(message, Filters::default(), NOW).unwrap();
+        let group = listener.read(&[received], &vocabulary, NOW);
+        group.troubles[0].is_some() || group.delivery.batch.iter().any(|it| it.is_err())
+    }
+
+    #[test]
+    fn what_was_queued_for_a_mapping_that_has_gone_is_rejected_though_a_wider_filter_brings_it() {
+        let by_topic =
+            |topic| mappings(&format!("m = {{ topic = '{topic}', values = [{{ path = '', sensor = '{{name}}' }}] }}"));
+        for is_queued in [true, false] {
+            let former_mappings = vec![(NOW - 1000, by_topic("site/+name/state"))];
+            let vocabulary =
+                Vocabulary { mappings: by_topic("site/#name/temp"), former_mappings, ..Default::default() };
+            assert_eq!(is_rejected(vocabulary, is_queued, ("site/door/state", "1")), is_queued);
+        }
+    }
+
+    #[test]
+    fn a_flaw_in_the_depots_own_json_is_rejected_though_a_mapping_has_its_topic() {
+        for topic in ["'readings/#device'", "'#device', ignore = ['readings/#']"] {
+            let text = format!("m = {{ topic = {topic}, values = [{{ path = '*', sensor = '{{device}}/{{key}}' }}] }}");
+            for (topic, is_known) in [("readings/door", true), ("readings/lamp", false)] {
+                let vocabulary = Vocabulary { mappings: mappings(&text), ..Default::default() };
+                assert_eq!(is_rejected(vocabulary, false, (topic, r#"{"time": 1800000000, "value": 1}"#)), is_known);
+            }
+        }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A message that comes again has the same packet id and bytes, and is marked as a repeat. But a broker may use an id again once it has the
 //! acknowledgement. So a ping follows that, and its answer **settles** the message: no later one is a repeat of it. Until then a new message
-//! with the same id and bytes cannot be told from a repeat, if the broker is one that uses ids again at once.
+//! with the same id and bytes cannot be told from a repeat, if the broker is one that uses ids again at once. The depot keeps it as a twin.
 //!
 //! The verdict on each [copy](super::copies) is kept until it is settled, and so are the messages of which copies may yet come. A repeat
 //! is therefore judged as it was before, and a copy is known after a restart.
@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 
 use serde::{Deserialize, Serialize};
+use tiertrack_depot::{Handing, PacketIds};
 use tiertrack_query::{Age, MessageId, Time};
 
 use super::Publication;
@@ -38,9 +39,12 @@ pub struct Saved {
     pub backlog: Backlog,
     /// The broker has been seen not to go round all the ids.
     pub reuses_ids: bool,
-    /// It follows the rest in the file, where an earlier release left none.
+    /// These follow the rest in the file, where an earlier release left none.
     #[serde(skip)]
     pub recent: RecentIds,
+    /// It has been seen to pass over an id that it was free to use.
+    #[serde(skip)]
+    pub goes_round: bool,
 }
 
 impl Saved {
@@ -48,7 +52,15 @@ impl Saved {
     fn is_copy(&mut self, message: &Publication, filters: Filters, times: (Time, Time)) -> bool {
         match filters.unnamed > 1 && !message.is_retained {
             true => self.unnamed.may_be_copy(checksum_of(&message.topic, &message.payload), filters.unnamed, times),
-            false => self.originals.is_copy(message, filters.ids),
+            false => self.originals.is_copy(message, filters.ids, times.1),
+        }
+    }
+
+    fn packet_ids(&self) -> PacketIds {
+        match (self.reuses_ids, self.goes_round) {
+            (true, _) => PacketIds::Reused,
+            (false, true) => PacketIds::GoRound,
+            (false, false) => PacketIds::Unknown,
         }
     }
 
@@ -61,11 +73,13 @@ impl Saved {
 
     fn from_bytes(file: &[u8]) -> Option<Saved> {
         let (saved, rest) = postcard::take_from_bytes(checked(file)?).ok()?;
-        Some(Saved { recent: postcard::from_bytes(rest).unwrap_or_default(), ..saved })
+        // That release took every broker to go round, until it saw otherwise.
+        let (recent, goes_round) = postcard::from_bytes(rest).unwrap_or((RecentIds::default(), true));
+        Some(Saved { recent, goes_round, ..saved })
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        let bytes = postcard::to_stdvec(&(self, &self.recent)).expect("integers always serialise");
+        let bytes = postcard::to_stdvec(&(self, &self.recent, self.goes_round)).expect("integers always serialise");
         [&crc32fast::hash(&bytes).to_le_bytes(), &bytes[..]].concat()
     }
 }
@@ -115,7 +129,8 @@ pub struct Redeliveries {
     is_in_use: bool,
     has_unsaved_verdicts: bool,
     is_outdated: bool,
-    has_aged: bool,
+    /// It has forgotten originals, or learnt what the broker does with ids.
+    has_news: bool,
     pub(super) saving: Saving,
 }
 
@@ -147,10 +162,6 @@ impl Redeliveries {
         self.saving.matters() && self.connection.in_doubt >= MOST_IN_DOUBT
     }
 
-    pub fn reuses_ids(&self) -> bool {
-        self.saved.reuses_ids
-    }
-
     /// Call for each message in turn, with the filters that brought it. Returns `None` if it is a copy of an earlier one.
     pub(super) fn came(&mut self, message: &Publication, filters: Filters, now: Time) -> Option<Ids> {
         // Only its subscription's id shows that one is a copy.
@@ -170,11 +181,13 @@ impl Redeliveries {
             let is_copy = self.saved.is_copy(message, filters, times(age));
             return unless_copy(Ids { untimed, ..Ids::default() }, is_copy);
         };
-        let (at, Redeliveries { saved, connection, .. }) = (now.max(self.earliest), &mut *self);
+        let (at, saved, connection) = (now.max(self.earliest), &mut self.saved, &mut self.connection);
         let is_marked = message.is_marked;
         let mut count = connection.counts.iter().rev().find_map(|it| it.get(&(id, checksum)).copied()).unwrap_or(0);
         if !is_marked {
             saved.reuses_ids |= connection.last_id.replace(id).is_some_and(|last| id <= last && last < u16::MAX / 2);
+            let has_passed_over = usize::from(id) > connection.in_doubt + 1;
+            self.has_news |= has_passed_over && !std::mem::replace(&mut saved.goes_round, true);
             saved.ids_settled_to.insert(id, at - 1);
             if connection.counts[1].len() >= MOST_COUNTED {
                 connection.counts = [std::mem::take(&mut connection.counts[1]), HashMap::new()];
@@ -203,7 +216,8 @@ impl Redeliveries {
         let hash = short(checksum);
         let timed = MessageId::Packet { id, hash: hash.wrapping_add(count) };
         let untimed = MessageId::Delivery { id, hash, is_marked, settled_to, at, age };
-        unless_copy(Ids { timed, untimed, may_be_copy: false }, verdict == Some(true))
+        let handing = Some(Handing { is_marked, is_queued: age.is_queued(), ids: self.saved.packet_ids() });
+        unless_copy(Ids { timed, untimed, may_be_copy: false, handing }, verdict == Some(true))
     }
 
     /// Call when a message has been read whose repeat or copy only its ids would show.
@@ -224,7 +238,8 @@ impl Redeliveries {
     pub fn wants_ping(&self, now: Time, awaited: impl Iterator<Item = Time>) -> bool {
         let Connection { wants_ping, unsettled, in_doubt, pings_sent, pings_answered, .. } = &self.connection;
         let fresh_past = self.saved.backlog.fresh_past().filter(|_| self.saving.matters());
-        let mut wanted = self.saving.targets().chain(fresh_past).chain(awaited).chain([0]);
+        let copies_due = self.saved.originals.first_due(self.connection.began_at).filter(|_| self.saving.matters());
+        let mut wanted = self.saving.targets().chain(fresh_past).chain(copies_due).chain(awaited).chain([0]);
         let has_many = self.saving.matters() && *in_doubt >= MOST_IN_DOUBT / 16;
         (*wants_ping || has_many) && unsettled.back().is_some_and(|it| it.0 > *pings_sent)
             || pings_answered == pings_sent && wanted.any(|it| self.saved.backlog.wants_ping(now, it))
@@ -249,13 +264,7 @@ impl Redeliveries {
             self.is_outdated = true;
         }
         saved.settle_to(saved.settled_to);
-    }
-
-    /// See [`Originals::age`].
-    pub fn age(&mut self) {
-        self.is_outdated |= !self.saved.originals.is_empty();
-        self.has_aged = true;
-        self.saved.originals.age();
+        self.has_news |= saved.originals.forget(connection.began_at, saved.backlog.caught_up_to());
     }
 
     /// Whether it must be saved before messages are logged whose copies only it can tell.
@@ -265,7 +274,7 @@ impl Redeliveries {
 
     /// What is settled matters at once only if the broker uses ids again at once. Another takes thousands of messages to come round.
     pub fn needs_tidying(&self) -> bool {
-        self.is_in_use && self.is_outdated && (self.saved.reuses_ids || self.has_aged)
+        self.is_in_use && (self.is_outdated && self.saved.reuses_ids || self.has_news)
             || self.saved.recent.is_due()
             || self.saving.is_due(self.caught_up_to())
     }
@@ -276,7 +285,7 @@ impl Redeliveries {
 
     /// A failure to tidy is put right by the next save.
     pub fn note_save(&mut self, has_worked: bool) {
-        (self.is_outdated, self.has_aged) = (false, false);
+        (self.is_outdated, self.has_news) = (false, false);
         self.saved.recent.note_saved();
         self.saving.note_saved(self.caught_up_to());
         self.has_unsaved_verdicts &= !has_worked;
@@ -378,7 +387,7 @@ mod tests {
         assert!(known.needs_tidying());
         let mut known = after_a_restart(&known);
         let again = stamp(&mut known, pulse(7, true));
-        assert!(again.is_of_same(&second) && !again.is_of_same(&first) && known.reuses_ids());
+        assert!(again.is_of_same(&second) && !again.is_of_same(&first) && known.saved.reuses_ids);
     }
 
     /// A broker with no window has 200,000 equal messages, and answers no ping. Each connection is dropped after so many, unless the depot
@@ -415,6 +424,23 @@ mod tests {
                 (first, now) = (next - lost, now + 1000);
             }
             assert_eq!(count, 200_000 + lost, "{life} {lost}");
+        }
+    }
+
+    #[test]
+    fn a_message_can_have_a_copy_until_a_ping_shows_that_none_is_on_its_way_however_long_that_takes() {
+        let filters = ["dock/#", "+/door"].map(String::from).into();
+        let ids = Vec::from_iter(ids_for(&filters).into_values());
+        for is_answered in [false, true] {
+            let mut known = Redeliveries::default();
+            known.connected(false, 0);
+            known.came(&pulse(1, false), Filters { ids: &ids[..1], unnamed: 0 }, 0).unwrap();
+            (0..=2000).step_by(100).for_each(|now| known.acknowledged(now));
+            known.ping_sent(2000);
+            is_answered.then(|| known.ping_answered(2000));
+            known.connected(true, if is_answered { 3000 } else { 600_000 });
+            let second = known.came(&pulse(2, false), Filters { ids: &ids[1..], unnamed: 0 }, 600_000);
+            assert_eq!(second.is_some(), is_answered);
         }
     }
 

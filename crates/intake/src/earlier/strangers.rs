@@ -103,7 +103,7 @@ pub fn move_to(inbox: &mut Inbox, files: &dyn Files, layout: &Layout) -> io::Res
     let mut entries = entries.into_iter().peekable();
     while let Some(&(known, _)) = entries.peek() {
         let some = std::iter::from_fn(|| entries.next_if(|it| it.0 == known)).take(AT_ONCE);
-        inbox.add(known, &Vec::from_iter(some.map(|it| it.1)))?;
+        inbox.add((known, None), &Vec::from_iter(some.map(|it| it.1)))?;
     }
     dropped_to.into_iter().for_each(|time| inbox.note_drop(first_known, time));
     Ok(true)
@@ -125,11 +125,11 @@ fn ids_of(message: &Message, keys: &HashMap<u64, (u64, u32)>, counts: &mut HashM
                 at: message.time.unwrap_or(0),
                 age: Age::Fresh,
             };
-            Ids { timed: MessageId::Packet { id, hash: hash.wrapping_add(count) }, untimed, may_be_copy: false }
+            Ids { timed: MessageId::Packet { id, hash: hash.wrapping_add(count) }, untimed, ..Ids::default() }
         }
         (Some(old), ..) => {
             let (key, body) = keys.get(&old).copied().unwrap_or((old, 0));
-            Ids { timed: MessageId::Key { key, body }, untimed: MessageId::Key { key, body }, may_be_copy: false }
+            Ids { timed: MessageId::Key { key, body }, untimed: MessageId::Key { key, body }, ..Ids::default() }
         }
     }
 }

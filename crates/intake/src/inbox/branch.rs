@@ -1,4 +1,4 @@
-//! Works out which readings a linked depot would have found in the kept messages, for the sensors that this one has only now heard of.
+//! Works out which readings a linked depot would have found in the kept messages, for the sensors and by the mappings that this one has only now heard of.
 //!
 //! What a message yields depends only on that message and on the fleet's history, but for which series has each sensor.
 
@@ -31,6 +31,17 @@ pub struct Branch {
     pub unread_to: Option<Time>,
 }
 
+/// What the depot had not heard of when it kept a message.
+#[derive(Clone, Copy)]
+pub struct News {
+    /// The version that the first of it came with.
+    from: Version,
+    /// The first number of the first new stay.
+    first: Option<SensorNo>,
+    /// The version that first changed its mappings.
+    remapped_in: Option<Version>,
+}
+
 /// A reading that one part of a message has yielded, and its value as later fleets must know it.
 struct Found {
     fleet: Version,
@@ -51,21 +62,26 @@ impl Branch {
         (self.layout.fleet, self.layout.sensors.len()) == (layout.fleet, layout.sensors.len())
     }
 
-    /// Whether a message that states no later time than this can have been meant for the sensor that has this number, or a later one.
-    pub fn may_be_for(&self, latest: Time, first: SensorNo) -> bool {
-        self.layout.history.time_of(self.layout.sensors[usize::from(first)].added)
-            <= latest.saturating_add(CLOCKS_APART)
+    /// Given the first new stay, and the version of the mappings that a message has been read by.
+    pub fn news(&self, first: Option<SensorNo>, mapped: Version) -> Option<News> {
+        let remapped_in = self.layout.history.mappings.iter().map(|it| it.0).find(|&it| it > mapped);
+        let added = first.map(|no| self.layout.sensors[usize::from(no)].added);
+        Some(News { from: added.into_iter().chain(remapped_in).min()?, first, remapped_in })
     }
 
-    /// Reads a message for the stays from the `first` on.
+    /// Whether that can matter to a message which states no later time than this.
+    pub fn may_be_for(&self, latest: Time, news: News) -> bool {
+        self.layout.history.time_of(news.from) <= latest.saturating_add(CLOCKS_APART)
+    }
+
     pub fn read<L: Log>(
         &mut self,
         (depot, now): (&mut Depot<L>, Now),
         holders: &mut Holders,
         entry: &Entry,
-        first: SensorNo,
+        News { from, first, remapped_in }: News,
     ) -> io::Result<()> {
-        let (own, from) = (self.era_at(entry.arrival), self.layout.sensors[usize::from(first)].added);
+        let own = self.era_at(entry.arrival);
         let last = self.era_at(entry.latest.max(entry.arrival + CLOCKS_APART)).max(own);
         let mut found = Vec::from_iter(entry.parts.iter().map(|_| Vec::<Found>::new()));
         for no in own..=last {
@@ -79,7 +95,8 @@ impl Branch {
             let layout = &self.layout;
             let vocabulary = self.vocabularies.entry(fleet).or_insert_with(|| Vocabulary::as_of(layout, fleet).into());
             let applied = if no == own { Time::MIN } else { applied };
-            let era = Era { layout, vocabulary, applied, entry, first };
+            let is_remapped = remapped_in.is_some_and(|it| it <= fleet);
+            let era = Era { layout, vocabulary, applied, entry, first, is_remapped };
             let is_meant = |name: &str, _| vocabulary.is_or_was_sensor(name);
             let read = |part: &Part| entry.form.read(part.text.as_bytes(), entry.arrival, vocabulary, &is_meant);
             let batches = Vec::from_iter(entry.parts.iter().map(|part| read(part).unwrap_or_default()));
@@ -117,7 +134,9 @@ struct Era<'a> {
     /// When that came into force, unless it was when the message arrived.
     applied: Time,
     entry: &'a Entry,
-    first: SensorNo,
+    first: Option<SensorNo>,
+    /// The message was not read by its mappings.
+    is_remapped: bool,
 }
 
 impl Era<'_> {
@@ -146,6 +165,9 @@ impl Era<'_> {
             };
             let number =
                 self.number(depot, Incoming { time: earliest, ..reading }).filter(|_| is_due && !is_spent(&taken));
+            // Other mappings may only have made another value of a sensor that the depot knew.
+            let number =
+                number.filter(|&no| self.is_new(depot, no) || self.is_remapped && !taken.has_any_of(reading.sensor));
             due.extend(
                 number.map(|sensor| (index, KeptReading { sensor, time, value: reading.value, sent: sent[index] })),
             );
@@ -176,8 +198,11 @@ impl Era<'_> {
         Ok(())
     }
 
-    /// The number that a linked depot would have logged it under, if that is of a stay which is new to this one. One without a time is
-    /// given the earliest that it can have been published at.
+    fn is_new<L: Log>(&self, depot: &Depot<L>, number: SensorNo) -> bool {
+        self.first.is_some_and(|first| depot.first_of_stay(number) >= first)
+    }
+
+    /// The number that a linked depot would have logged it under. One without a time is given the earliest that it can have been published at.
     fn number<L: Log>(&self, depot: &Depot<L>, Incoming { sensor: name, time, .. }: Incoming) -> Option<SensorNo> {
         let (sensors, fleet) = (&self.layout.sensors, self.vocabulary.fleet);
         let number = depot.numbers_of(name).iter().copied().rfind(|&no| sensors[usize::from(no)].added <= fleet)?;
@@ -185,6 +210,6 @@ impl Era<'_> {
         let retired_at =
             sensors[usize::from(number)].retired.filter(|&it| it <= fleet).map(|it| self.layout.history.time_of(it));
         let end = retired_at.map(|at| self.vocabulary.moved_at.get(name).map_or(at, |&moved_at| moved_at.max(at)));
-        (depot.first_of_stay(number) >= self.first && end.is_none_or(|end| time <= end)).then_some(number)
+        end.is_none_or(|end| time <= end).then_some(number)
     }
 }

@@ -123,11 +123,14 @@ impl<'a> Spent<'a> {
             || if is_placeless { self.values.contains(&(sensor, value)) } else { self.taken.contains(&(sensor, place)) }
     }
 
-    /// Whether it has been taken under a name that has since given way.
+    /// Whether any value of its sensor has been taken.
+    pub fn has_any_of(&self, sensor: &str) -> bool {
+        self.names.contains(sensor)
+    }
+
+    /// Whether it has been taken under a name that has since given way. The depot's own JSON names each sensor, so two values of that are two.
     pub fn has_as_another(&self, value: i64, place: Option<Place>) -> bool {
         let (places, values) = &self.given_up;
-        place.is_some_and(|it| places.contains(&it))
-            || values.contains(&(value, false))
-            || place.is_none() && values.contains(&(value, true))
+        place.is_some_and(|it| places.contains(&it)) || values.contains(&(value, place.is_none()))
     }
 }

@@ -1,10 +1,11 @@
 //! Keeps each message in which something was passed over.
 //!
-//! Its sensor may have been added or moved here while the depot was cut off, and no broker or gateway sends a message again that has been
-//! acknowledged. So it goes on disk before that. When the depot hears of new sensors it [waits](Depot::awaits_kept) while the inbox is read
+//! Its sensor may have been added or moved here, or a mapping changed, while the depot was cut off, and no broker or gateway sends a message again that has been
+//! acknowledged. So it goes on disk before that. When the depot hears of those it [waits](Depot::awaits_kept) while the inbox is read
 //! as a [branch]. A message is forgotten once the depot has been in touch with the roots for so long that it would have heard.
 //!
-//! The files are `inbox.NUMBER.KNOWN`, where the last part is how many sensors the depot knew of, and `inbox`, which has the [`Marks`].
+//! The files are `inbox.NUMBER.KNOWN.MAPPED`, with how many sensors the depot knew of and the version of its mappings, and `inbox`, which
+//! has the [`Marks`].
 
 mod branch;
 mod entry;
@@ -19,9 +20,9 @@ use tiertrack_depot::{Depot, IntakeError, KeptReading};
 use tiertrack_protocol::Now;
 use tiertrack_protocol::rejections::Reason;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_query::{Log, MessageId, SensorNo, Time, Version};
+use tiertrack_query::{Log, MessageId, Time, Version};
 
-use self::branch::Branch;
+use self::branch::{Branch, News};
 pub use self::entry::{Entry, Part, Verdicts};
 use self::forerunners::Forerunners;
 use crate::delivery::{Delivery, Ids};
@@ -44,6 +45,9 @@ const NOT_KEPT: &str =
 struct Marks {
     /// The messages have been read for the log's first so many sensors.
     read_to: usize,
+    /// And by the mappings of this version.
+    #[serde(default)]
+    mapped: Version,
     /// Some that arrived by this time have been given up early.
     dropped_to: Option<Time>,
 }
@@ -51,6 +55,8 @@ struct Marks {
 struct File {
     number: u64,
     known: usize,
+    /// An earlier release did not say.
+    mapped: Option<Version>,
     bytes: usize,
     /// The latest time of any of its entries.
     latest: Time,
@@ -61,7 +67,8 @@ struct File {
 
 impl File {
     fn name(&self) -> String {
-        format!("{MARKS}.{}.{}", self.number, self.known)
+        let mapped = self.mapped.map(|it| format!(".{it}")).unwrap_or_default();
+        format!("{MARKS}.{}.{}{mapped}", self.number, self.known)
     }
 }
 
@@ -93,9 +100,12 @@ impl Inbox {
         let mut files = Vec::new();
         for name in disk.list()? {
             let Some((number, known)) = name.strip_prefix("inbox.").and_then(|it| it.split_once('.')) else { continue };
-            let (Ok(number), Ok(known)) = (number.parse(), known.parse()) else { continue };
+            let (known, mapped) = known.split_once('.').map_or((known, None), |it| (it.0, Some(it.1.parse())));
+            let (Ok(number), Ok(known), Ok(mapped)) = (number.parse(), known.parse(), mapped.transpose()) else {
+                continue;
+            };
             let bytes = disk.read(&name)?.map_or(0, |file| file.len());
-            files.push(File { number, known, bytes, latest: Time::MAX, begun: None, written: Duration::ZERO });
+            files.push(File { number, known, mapped, bytes, latest: Time::MAX, begun: None, written: Duration::ZERO });
         }
         files.sort_by_key(|it| it.number);
         let marks = side_file::decode(&disk.read(MARKS)?.unwrap_or_default()).flatten().last().unwrap_or_default();
@@ -105,7 +115,15 @@ impl Inbox {
     }
 
     /// See [`Depot::note_kept`].
-    pub fn read_to(&self) -> Option<usize> {
+    pub fn progress(&self) -> Option<(usize, Version)> {
+        Some((self.read_to()?, self.files.iter().map(|it| self.mapped_by(it)).min().unwrap_or(Version::MAX)))
+    }
+
+    fn mapped_by(&self, file: &File) -> Version {
+        file.mapped.unwrap_or(Version::MAX).max(self.marks.mapped)
+    }
+
+    fn read_to(&self) -> Option<usize> {
         let of_dropped = self.marks.dropped_to.map(|_| self.marks.read_to);
         self.files.iter().map(|it| it.known.max(self.marks.read_to)).chain(of_dropped).min()
     }
@@ -119,7 +137,8 @@ impl Inbox {
             self.drawn = self.drawn.wrapping_add(1);
             entry.ids = entry.ids.or_drawn(self.drawn, arrival);
         }
-        if let Err(error) = self.add(known, &entries) {
+        let mapped = depot.layout().map(|layout| layout.history.last_remapping());
+        if let Err(error) = self.add((known, mapped), &entries) {
             if self.marks.dropped_to.is_none() {
                 tracing::warn!("cannot keep the messages of sensors that may have been put here: {error}");
             }
@@ -127,17 +146,15 @@ impl Inbox {
         }
     }
 
-    /// Adds some that were read when the depot had so many sensors.
-    pub fn add(&mut self, known: usize, entries: &[Entry]) -> io::Result<()> {
+    /// Adds some that were read when the depot had so many sensors, and the mappings of this version.
+    pub fn add(&mut self, (known, mapped): (usize, Option<Version>), entries: &[Entry]) -> io::Result<()> {
         let Some(latest) = entries.iter().map(|it| it.latest).max() else { return Ok(()) };
         let is_young = |begun| self.heard_for < begun + WOULD_HAVE_HEARD / 4;
-        if !self
-            .files
-            .back()
-            .is_some_and(|it| it.known == known && it.bytes < FILE_BYTES && it.begun.is_some_and(is_young))
-        {
+        if !self.files.back().is_some_and(|it| {
+            (it.known, it.mapped) == (known, mapped) && it.bytes < FILE_BYTES && it.begun.is_some_and(is_young)
+        }) {
             let (number, written) = (self.files.back().map_or(0, |last| last.number + 1), self.heard_for);
-            self.files.push_back(File { number, known, bytes: 0, latest, begun: Some(written), written });
+            self.files.push_back(File { number, known, mapped, bytes: 0, latest, begun: Some(written), written });
         }
         let (file, bytes) = (self.files.back_mut().expect("one has been begun"), side_file::encode(entries));
         (file.latest, file.written) = (file.latest.max(latest), self.heard_for);
@@ -155,7 +172,7 @@ impl Inbox {
     pub fn note_drop(&mut self, known: usize, time: Time) {
         let read_to = self.read_to().unwrap_or(known).min(known.max(self.marks.read_to));
         self.dropped_after = self.heard_for;
-        self.mark(Marks { read_to, dropped_to: self.marks.dropped_to.max(Some(time)) });
+        self.mark(Marks { read_to, dropped_to: self.marks.dropped_to.max(Some(time)), ..self.marks });
     }
 
     /// Without these the messages are only offered again at the next start, and their ids show them to be repeats.
@@ -242,7 +259,7 @@ impl Inbox {
                 }
             }
             self.offer = None;
-            self.mark(Marks { read_to: layout.sensors.len(), ..self.marks });
+            self.mark(Marks { read_to: layout.sensors.len(), mapped: layout.history.last_remapping(), ..self.marks });
         }
         Ok(())
     }
@@ -256,11 +273,13 @@ impl Inbox {
         Offer { branch, forerunners, next, .. }: &mut Offer,
     ) -> io::Result<bool> {
         let files = self.files.iter().filter(|it| it.number >= *next);
-        let with_first = files.filter_map(|it| Some((it, depot.stays_since(it.known.max(self.marks.read_to)).next()?)));
+        let news_of =
+            |it: &File| branch.news(depot.stays_since(it.known.max(self.marks.read_to)).next(), self.mapped_by(it));
+        let with_news = files.filter_map(|it| Some((it, news_of(it)?)));
         let is_wanted =
-            |(file, first): &(&File, SensorNo)| branch.may_be_for(file.latest, *first) || forerunners.are_wanted();
-        let wanted = Vec::from_iter(with_first.filter(is_wanted).take(2));
-        let Some(&(file, first)) = wanted.first() else { return Ok(false) };
+            |(file, news): &(&File, News)| branch.may_be_for(file.latest, *news) || forerunners.are_wanted();
+        let wanted = Vec::from_iter(with_news.filter(is_wanted).take(2));
+        let Some(&(file, news)) = wanted.first() else { return Ok(false) };
         let mut has_lost_one = false;
         for entry in self.entries_in(file)? {
             let Some(entry) = entry else {
@@ -270,8 +289,8 @@ impl Inbox {
             // It came no later than the next.
             branch.unread_to = branch.unread_to.max(std::mem::take(&mut has_lost_one).then_some(entry.arrival));
             forerunners.read(&entry);
-            if branch.may_be_for(entry.latest, first) {
-                branch.read((depot, now), holders, &entry, first)?;
+            if branch.may_be_for(entry.latest, news) {
+                branch.read((depot, now), holders, &entry, news)?;
             }
         }
         branch.unread_to = branch.unread_to.max(has_lost_one.then_some(file.latest));

@@ -58,6 +58,8 @@ impl Way {
 pub struct Placing {
     pub devices: [Option<(usize, usize)>; WAYS.len()],
     pub mappings: i64,
+    /// The field `probe` is read as the timed device.
+    pub reads_probe: bool,
     /// This depot is retired.
     pub closed: Option<usize>,
 }
@@ -77,9 +79,11 @@ impl Placing {
         let values =
             |path| format!("values = [{{ path = '{path}', sensor = '{{key}}', offset = 0.{:03} }}]", self.mappings);
         let (plain, of_frames, of_lines) = (values("*"), values("object.*"), values("fields.*"));
+        let probe = if self.reads_probe { "{ path = 'probe', sensor = 'timed' }, " } else { "" };
+        let of_timed = plain.replacen('[', &format!("[{probe}"), 1);
         let codec = "codec = { port = 'port', bytes = 'bytes', decoded = 'object', count = 'n' }";
         base.mappings = format!(
-            "timed = {{ topic = 'timed', time = 'at', {plain} }}
+            "timed = {{ topic = 'timed', time = 'at', {of_timed} }}
             changes = {{ topic = 'changes', time = 'at', time_may_repeat = true, {plain} }}
             untimed = {{ topic = 'untimed', {plain} }}
             keyed = {{ webhook = true, {plain} }}

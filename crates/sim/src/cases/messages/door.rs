@@ -11,7 +11,7 @@ use tiertrack_query::{Millis, Time};
 use crate::clock::Instant;
 use crate::site::Site;
 
-const PING_EVERY: Millis = 15_000;
+pub const PING_EVERY: Millis = 15_000;
 
 #[derive(Default)]
 pub struct Door {
@@ -40,7 +40,7 @@ impl Door {
         let (_, intake, listener) = self.running.get_or_insert_with(|| {
             depot.note_queue_taken(0);
             let intake = Intake::open(self.files.clone(), depot, now).expect("memory can be read");
-            (boot, intake, Listener::open(&*self.files, Vec::new(), None).expect("memory can be read"))
+            (boot, intake, Listener::open(&*self.files, vec!["readings/#".into()], None).expect("memory can be read"))
         });
         intake.tend(depot, now);
         listener.follow(intake.vocabulary(), depot.date(now));
@@ -108,7 +108,7 @@ impl Door {
             save(listener, &self.files);
             let receipt = intake.take(depot, now, &group.delivery)?.receipt;
             let expected = Vec::from_iter(receipt.expected.iter().map(|&index| group.source_of(index)));
-            let troubles = listener.troubles(&all, group, receipt).0;
+            let troubles = group.troubles(receipt);
             for (place, ((no, it), trouble)) in held.drain(..).zip(troubles).enumerate() {
                 taken.push((no, it.message.packet_id, trouble.is_some() || expected.contains(&place)));
             }

@@ -4,12 +4,15 @@
 
 mod broker;
 mod cases;
+mod changes;
 mod devices;
 mod door;
 mod earlier;
 mod one_moment;
 mod oracle;
 mod queues;
+mod remapped;
+mod replays;
 mod scene;
 mod two_depots;
 mod two_disks;

@@ -38,6 +38,8 @@ pub struct Message {
     pub is_owed: bool,
     /// Only an operator can say whether it is to count, so it may be pending for good.
     pub may_wait: bool,
+    /// A broker has sent it again in such a way that it may have been new. An operator must say whether a twin of it is.
+    pub may_have_twin: bool,
     /// Its device was in the fleet when it was sent, or when it last came.
     pub may_count: bool,
     /// The depot, the owner and the version of the mappings that it must count under, where only one will do.
@@ -137,6 +139,7 @@ pub fn check(world: &mut World, messages: &[Message], has_branches: bool, is_sha
         let most = if is_unbounded { usize::MAX } else { equal.iter().filter(|it| it.may_count).count() };
         let times = Vec::from_iter(equal.iter().map(|it| it.sent_at));
         ensure!(count >= least, "a message is lost: {key:?} was sent at {times:?}, and counts as {readings:?}");
+        let count = if equal.iter().any(|it| it.may_have_twin) { readings.len() } else { count };
         ensure!(count <= most, "a message counts too often: {key:?} was sent at {times:?}, and counts as {readings:?}");
         if let ([message], [reading]) = (&equal[..], &readings[..]) {
             // What another disk brings after its sensor has left is passed on.

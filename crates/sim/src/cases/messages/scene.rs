@@ -7,13 +7,13 @@ use fastrand::Rng;
 use tiertrack_depot::IntakeError;
 use tiertrack_intake::MemoryFiles;
 use tiertrack_protocol::timing::TAKEN_AFTER_RELEASE;
-use tiertrack_query::{Log, Millis, Time};
+use tiertrack_query::{Departure, Log, Millis, Time};
 use tiertrack_root::{Change, Command};
 
 use super::super::fixtures::{count, hushed, now};
 use super::broker::Broker;
 use super::devices::{Placing, WAYS, Way};
-use super::door::Door;
+use super::door::{Door, PING_EVERY};
 use super::oracle::{self, Excuse, Message};
 use crate::action::Action;
 use crate::net::Host;
@@ -46,6 +46,8 @@ pub struct Scene {
     pub is_shared: bool,
     /// And what has none.
     pub shares_untimed: bool,
+    /// And what may repeat its time.
+    pub shares_changes: bool,
     /// Of each sending and acknowledgement, in a hundred.
     pub losses: u32,
     /// This depot cannot reach its broker, until the end.
@@ -57,6 +59,8 @@ pub struct Scene {
     has_branches: bool,
     /// When each depot last came to its broker.
     connected_at: [Time; DEPOTS],
+    /// When each broker first sent a new message, and when it last did.
+    new_sent_at: [Option<(Time, Time)>; DEPOTS],
     /// Each with when it was applied.
     placings: Vec<(Time, Placing)>,
     pub messages: Vec<Message>,
@@ -87,11 +91,13 @@ impl Scene {
             losses,
             has_keys: true,
             shares_untimed: false,
+            shares_changes: false,
             off_broker: None,
             stalled: None,
             are_brokers_far: false,
             has_branches: false,
             connected_at: [0; DEPOTS],
+            new_sent_at: [None; DEPOTS],
             placings,
             messages,
             requests,
@@ -136,14 +142,30 @@ impl Scene {
     pub fn send(&mut self, way: Way, value: i64, time: Time) -> usize {
         let (message, sent_at, own) = (self.messages.len(), self.now(), self.sites[way as usize]);
         self.world.note(format_args!("== message {message} is {way:?} {value}, for d{own}"));
-        let (arrived_at, is_owed, may_wait, may_count, place, excuses) = Default::default();
+        let (arrived_at, is_owed, may_wait, may_have_twin, may_count, place, excuses) = Default::default();
         let home = self.placing().devices[way as usize].map(|it| it.0);
-        let sent = Message { way, value, sent_at, arrived_at, home, is_owed, may_wait, may_count, place, excuses };
+        let sent = Message {
+            way,
+            value,
+            sent_at,
+            arrived_at,
+            home,
+            is_owed,
+            may_wait,
+            may_have_twin,
+            may_count,
+            place,
+            excuses,
+        };
         self.messages.push(sent);
         if !way.is_by_broker() {
             self.send_again(message, 0, time);
         }
-        let is_shared = self.is_shared && way == Way::Timed || self.shares_untimed && way == Way::Untimed;
+        let is_shared = match way {
+            Way::Untimed => self.shares_untimed,
+            Way::Changes => self.shares_changes,
+            _ => self.is_shared,
+        };
         for depot in (0..DEPOTS).filter(|&it| way.is_by_broker() && (it == own || is_shared)) {
             self.brokers[depot].publish(message, way.sensor(), way.text(value, time, message));
         }
@@ -238,6 +260,7 @@ impl Scene {
         let before = Vec::from_iter(self.brokers[depot].waiting());
         self.brokers[depot].crash();
         let after = Vec::from_iter(self.brokers[depot].waiting());
+        after.iter().for_each(|&no| self.messages[no].may_have_twin = true);
         let is_untimed = |no: &usize| self.messages[*no].way == Way::Untimed;
         // A change that it has forgotten leaves the next looking like the last.
         let forgotten = before.iter().filter(|no| !after.contains(no) && self.messages[**no].way == Way::Changes);
@@ -331,8 +354,15 @@ impl Scene {
             if may_be_again && self.brokers[depot].reuses_ids && self.messages[..message].iter().any(is_like) {
                 self.messages[message].excuses.push(Excuse::IdReused);
             }
+            // A depot has seen its broker go round once a new message has followed a ping, unless it has lost its disk since.
+            let is_seen = self.new_sent_at[depot].is_some_and(|(first, last)| last > first + PING_EVERY);
+            let may_reuse = self.brokers[depot].reuses_ids || !is_seen || self.has_branches;
+            self.messages[message].may_have_twin |= may_be_again && may_reuse;
             if self.is_lost() {
                 self.door(node).held = None;
+            }
+            if !publication.is_marked && self.door(node).held.is_some() {
+                self.new_sent_at[depot] = Some((self.new_sent_at[depot].map_or(self.now(), |it| it.0), self.now()));
             }
             self.doors.entry(node).or_default().receive(self.world.site(node), at, (message, publication));
         }
@@ -395,13 +425,14 @@ impl Scene {
         let was_in_fleet = self.placings[first..].iter().any(|it| it.1.devices[way as usize].is_some());
         let layout = self.world.site(node).process.as_ref().and_then(|it| it.layout());
         let is_up_to_date = layout.is_some_and(|it| it.fleet == self.world.control.state.catalog().fleet_version);
-        // A depot goes by the labels and mappings that it has for a sensor that it knows.
-        let place = self.in_force_since(way, sent_at).filter(|_| is_up_to_date || !is_known);
+        let may_be_passed_on = way.is_by_broker() && self.passes_to_one_that_has_it(node, &way.sensor());
+        // A depot goes by the labels and mappings that it has for a sensor that it knows, or has yet to release.
+        let is_read = is_known || way.is_by_broker() && self.unreleased_departure(node, &way.sensor()).is_some();
+        let place = self.in_force_since(way, sent_at).filter(|_| is_up_to_date || !is_read);
         let place = place.and_then(|(place, mappings)| place.map(|(depot, owner)| (depot, owner, mappings)));
         // A retirement takes effect when the depot hears of it.
         let heard = &self.world.site(node).log().tip().facts.heard;
         let was_unheard = heard.last().is_some_and(|it| it.0 >= sent_at);
-        let may_be_passed_on = way.is_by_broker() && self.passes_to_one_that_has_it(node, &way.sensor());
         self.kept.extend((!is_known).then_some((no, node.depot(), now)));
         let message = &mut self.messages[no];
         message.may_count |= was_in_fleet || is_known || was_unheard || may_be_passed_on;
@@ -412,13 +443,16 @@ impl Scene {
         }
     }
 
+    /// Once this depot has released a sensor, it passes on nothing that is new.
+    fn unreleased_departure(&self, node: Node, sensor: &str) -> Option<&Departure> {
+        let layout = self.world.site(node).process.as_ref()?.layout()?;
+        let stay = layout.stays.iter().rfind(|stay| layout.sensors[usize::from(*stay.0)].name == sensor)?;
+        stay.1.left.as_ref().filter(|left| left.version > self.world.site(node).log().tip().facts.released)
+    }
+
     /// Whether a sensor has left this depot for one whose log has yet to hear that it is retired. What that is sent still counts.
-    /// Once this depot has released the sensor, it passes on nothing that is new.
     fn passes_to_one_that_has_it(&self, node: Node, sensor: &str) -> bool {
-        let layout = self.world.site(node).process.as_ref().and_then(|it| it.layout());
-        let stay = layout.and_then(|it| it.stays.iter().rfind(|stay| it.sensors[usize::from(*stay.0)].name == sensor));
-        let released = self.world.site(node).log().tip().facts.released;
-        stay.and_then(|it| it.1.left.as_ref()).filter(|left| left.version > released).is_some_and(|left| {
+        self.unreleased_departure(node, sensor).is_some_and(|left| {
             let depot = left.now_at.0 as usize;
             let heard = self.world.sites[depot].log().tip().facts.heard.last().map_or(0, |it| it.1.fleet);
             let sensors = &self.world.control.state.catalog().depots[depot].sensors;
@@ -433,7 +467,12 @@ impl Scene {
         let has_stayed = self.placings[first..].iter().all(is_here);
         let has_had = self.world.site(node).process.as_ref().is_some_and(|it| it.has_had(&way.sensor()));
         // Nothing shows that a message without a time is from before a retirement.
-        let can_count = way != Way::Untimed || !self.has_been_retired(way, sent_at);
+        // Nor a changed value from its very millisecond, which is dated in the next.
+        let is_at_retirement = self.placings.iter().any(|it| it.0 == sent_at && it.1.devices[way as usize].is_none());
+        let can_count = match way {
+            Way::Untimed => !self.has_been_retired(way, sent_at),
+            _ => way != Way::Changes || !is_at_retirement,
+        };
         // A depot's key is not believed for good.
         let is_old = |it: &&(Time, Placing)| it.0 + TAKEN_AFTER_RELEASE.as_millis() < self.now();
         let is_long_after_a_move = self.placings[first..].iter().filter(is_old).any(|it| !is_here(it));
@@ -460,7 +499,12 @@ impl Scene {
         self.excuse_those_at_changes();
         for no in 0..self.messages.len() {
             let Message { way, sent_at, .. } = self.messages[no];
-            self.messages[no].may_wait |= self.has_been_retired(way, sent_at);
+            let was_retired = self.has_been_retired(way, sent_at);
+            let is_back = self.placings.iter().any(|it| it.0 > sent_at && it.1.devices[way as usize].is_some());
+            let message = &mut self.messages[no];
+            message.may_wait |= was_retired;
+            // It was kept since its queue began before the retirement.
+            message.may_count |= way == Way::Untimed && message.is_owed && is_back;
         }
         oracle::check(&mut self.world, &self.messages, self.has_branches, self.shares_untimed)
     }

@@ -39,6 +39,25 @@ fn a_repeat_that_was_kept_counts_once_wherever_its_sensor_has_gone_since_and_a_n
     }
 }
 
+/// The gateway was out of reach meanwhile. What it sends once the stay is ten minutes old waits for nobody.
+#[test]
+fn a_request_counts_once_though_it_comes_again_an_hour_after_a_move() {
+    let mut scene = Scene::new(0, all_at(Some((0, 0)))).unwrap();
+    let message = scene.send(Way::Keyed, 1, 0);
+    scene
+        .run_for(3000)
+        .and_then(|()| scene.apply(all_at(Some((1, 0)))))
+        .and_then(|()| scene.run_for(3_600_000))
+        .unwrap();
+    scene.send(Way::Keyed, 2, 0);
+    scene.send_again(message, 60_000, 0);
+    scene.run_for(620_000).and_then(|()| scene.act(Action::Kill { node: Node::Depot(0) })).unwrap();
+    scene.send(Way::Keyed, 3, 0);
+    scene.run_for(1000).unwrap();
+    assert_eq!(tally(&scene), (3, 0));
+    scene.finish().unwrap();
+}
+
 fn send_new_and_old(scene: &mut Scene, value: usize) {
     let now = scene.now();
     (0..scene.messages.len()).for_each(|message| scene.send_again(message, 0, now + 1 + message as i64));

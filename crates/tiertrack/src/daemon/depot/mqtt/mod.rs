@@ -269,9 +269,6 @@ async fn session(
         if now >= check_at {
             ensure!(heard || is_deaf, "the broker fell silent");
             (ping_at, check_at, heard) = (now, now + KEEP_ALIVE / 2, false);
-            if held.is_empty() {
-                store.listener.redeliveries.age();
-            }
         }
         if now >= ping_at || store.listener.wants_ping(date, awaited.into_iter().flatten().min()) {
             ping_at = now + terms.keep_alive / 2;

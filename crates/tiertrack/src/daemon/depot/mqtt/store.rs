@@ -7,7 +7,7 @@ use anyhow::ensure;
 use tiertrack_depot::IntakeError;
 use tiertrack_intake::broker::{Listener, Received};
 use tiertrack_intake::vocabulary::Vocabulary;
-use tiertrack_intake::{Files, Taken, parse};
+use tiertrack_intake::{Files, Taken};
 use tiertrack_protocol::rejections::Reason;
 use tiertrack_protocol::time::Duration;
 
@@ -73,12 +73,7 @@ impl Store {
         }
         // A long queue would otherwise be dated further and further ahead, until it was rejected for that.
         let rest = (lead - MOST_LEAD).min(Duration::from_millis(receipt.accepted as i64));
-        let ((troubles, doubted), now) = (self.listener.troubles(messages, group, receipt), self.task.log_time());
-        for (why, topic) in
-            doubted.into_iter().filter_map(|no| Some((troubles[no].clone()?, &messages[no].message.topic)))
-        {
-            self.task.note_malformed(why, parse::excerpt(topic)).await;
-        }
+        let (troubles, now) = (group.troubles(receipt), self.task.log_time());
         let describe = |(Received { message, .. }, trouble): (&Received, Option<String>)| {
             Some(Unusable::new(now, &message.topic, &message.payload, &trouble?))
         };

@@ -2,15 +2,21 @@
 
 use super::*;
 
+fn pending(network: &Network) -> u64 {
+    network.api("d1").get("/api/v1/gaps").unwrap()["pending"].as_u64().unwrap()
+}
+
 /// The acknowledgement is lost twice: once with the connection, and once with the depot.
 #[test]
 fn a_message_without_a_time_counts_once_though_the_broker_sends_it_again() {
     let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
     let listener = stand_in_for_broker(&mut network);
-    let message = Publish { pkid: 1, ..Publish::new("zigbee2mqtt/fridge", QoS::AtLeastOnce, r#"{"temperature": 4}"#) };
-    for (round, (dup, count)) in [(false, 1), (true, 1), (true, 1), (false, 2)].into_iter().enumerate() {
+    let message = Publish::new("zigbee2mqtt/fridge", QoS::AtLeastOnce, r#"{"temperature": 4}"#);
+    for (round, (pkid, dup, count)) in
+        [(7, false, 1), (7, true, 1), (7, true, 1), (8, false, 2)].into_iter().enumerate()
+    {
         let mut stream = accept_session(&listener, &mut Vec::new());
-        send_packet(&mut stream, Packet::Publish(Publish { dup, ..message.clone() }));
+        send_packet(&mut stream, Packet::Publish(Publish { pkid, dup, ..message.clone() }));
         await_acknowledgement(&mut stream);
         assert_eq!(logged(&network).len(), count, "round {round}");
         if round == 1 {
@@ -18,6 +24,7 @@ fn a_message_without_a_time_counts_once_though_the_broker_sends_it_again() {
         }
     }
     assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap(), json!([]));
+    assert_eq!(pending(&network), 0);
 }
 
 #[test]
@@ -154,7 +161,7 @@ fn a_repeat_is_known_behind_one_that_is_too_large() {
 
 /// The broker has had the acknowledgement, and uses the id again. The connection fails with that message and the ping's answer in it.
 #[test]
-fn a_broker_that_reuses_an_id_at_once_can_have_a_new_message_taken_for_a_repeat() {
+fn a_repeat_is_a_twin_until_its_broker_has_been_seen_to_go_round_its_ids() {
     let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
     let listener = stand_in_for_broker(&mut network);
     let message = Publish { pkid: 1, ..Publish::new("zigbee2mqtt/fridge", QoS::AtLeastOnce, r#"{"temperature": 4}"#) };
@@ -163,11 +170,15 @@ fn a_broker_that_reuses_an_id_at_once_can_have_a_new_message_taken_for_a_repeat(
         send_packet(&mut stream, Packet::Publish(Publish { dup, ..message.clone() }));
         await_acknowledgement(&mut stream);
     }
-    assert_eq!(logged(&network).len(), 1, "it is the same bytes as after a lost acknowledgement");
+    assert_eq!(
+        (logged(&network).len(), pending(&network)),
+        (1, 1),
+        "it is the same bytes as after a lost acknowledgement"
+    );
 }
 
 #[test]
-fn a_repeat_that_may_be_a_new_message_is_kept_as_a_dead_letter() {
+fn a_repeat_is_a_twin_at_a_broker_that_reuses_its_ids() {
     let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
     let listener = stand_in_for_broker(&mut network);
     let message = Publish { pkid: 1, ..Publish::new("zigbee2mqtt/fridge", QoS::AtLeastOnce, r#"{"temperature": 4}"#) };
@@ -178,8 +189,7 @@ fn a_repeat_that_may_be_a_new_message_is_kept_as_a_dead_letter() {
             await_acknowledgement(&mut stream);
         }
     }
-    let letters = network.api("d1").get("/api/v1/mqtt/unusable").unwrap();
-    assert!(logged(&network).len() == 2 && letters.to_string().contains("may be new"), "{letters}");
+    assert_eq!((logged(&network).len(), pending(&network)), (2, 1));
 }
 
 /// A broker that has crashed starts from its last save. It sends that queue as it did at first, with no mark of a repeat.

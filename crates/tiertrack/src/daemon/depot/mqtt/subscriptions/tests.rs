@@ -53,7 +53,7 @@ impl Site {
         if self.is_reversed {
             ids.reverse();
         }
-        let read = ids.iter().filter(|&&id| !self.originals.is_copy(&message, &[id])).count();
+        let read = ids.iter().filter(|&&id| !self.originals.is_copy(&message, &[id], 0)).count();
         assert_eq!(read, ids.len().min(1), "with {:?}", self.filters);
     }
 
@@ -189,7 +189,7 @@ fn copies_that_were_queued_under_the_ids_of_release_0_4_0_are_read_once() {
     assert!(depot.has_had_a_session() && depot.version_5(&vocabulary(&[])) == Version5::InUse);
     let are_copies = [[4096], [8192], [8192], [12288 | ANY_OVERLAP]].map(|mut ids| {
         depot.modernise(&mut ids);
-        originals.is_copy(&super::super::publication(Publish::new(TOPIC, QoS::AtMostOnce, "1")), &ids)
+        originals.is_copy(&super::super::publication(Publish::new(TOPIC, QoS::AtMostOnce, "1")), &ids, 0)
     });
     assert_eq!(are_copies, [false, true, false, false]);
 }
