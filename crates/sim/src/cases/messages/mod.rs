@@ -11,6 +11,7 @@ mod earlier;
 mod one_moment;
 mod oracle;
 mod queues;
+mod quick_moves;
 mod remapped;
 mod replays;
 mod scene;

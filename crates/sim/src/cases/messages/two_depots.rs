@@ -312,6 +312,12 @@ fn a_doors_twins_at_a_shared_broker_have_all_counted() {
     assert!(failures.is_empty(), "{} fail:\n{}", failures.len(), failures.join("\n"));
 }
 
+#[test]
+#[should_panic(expected = "counts too often")]
+fn known_issue_a_door_can_count_twice_if_moves_and_outages_follow_closely() {
+    door_tours(177, 0..3000).unwrap();
+}
+
 /// The new depot had been sent the first, a moment before it lost its broker. The old depot's clock may be that far behind.
 #[test]
 fn a_new_message_is_no_twin_though_an_equal_one_came_just_before_its_queue_began() {
