@@ -151,6 +151,16 @@ impl<L: Log> Depot<L> {
         self.clock.doubtful(now).end + READING_AHEAD
     }
 
+    /// The log time at which it started, if it has not heard the roots' time since.
+    pub fn alone_since(&self) -> Option<Time> {
+        self.clock.alone_since()
+    }
+
+    /// See [`LogClock::checked_date`](tiertrack_protocol::clock::LogClock::checked_date).
+    pub fn checked_date(&self, now: Now) -> Option<Time> {
+        self.clock.checked_date(now)
+    }
+
     /// The time to give a reading that comes without one.
     pub fn date(&self, now: Now) -> Time {
         self.clock.date(now)

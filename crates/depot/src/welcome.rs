@@ -75,6 +75,13 @@ impl<L: Log> Depot<L> {
         welcome.warrant.iter().for_each(|warrant| self.clock.note_warrant(now, warrant.terms.edition.time));
         self.hurry_clock_for_open_cut(now, conn, welcome.heartbeat);
         self.save_note(config, numbering, welcome.restore_id)?;
+        // Kept messages are compared with the roots' times of changes, so the error of the clock that dated them must be known first.
+        if self.has_unread_kept()
+            && self.clock.checked_date(now).is_none()
+            && let Some(time) = self.root_time_by(now.mono, conn, &welcome.heartbeat)
+        {
+            self.steer_clock(now, time, self.parents.clock(conn).is_some_and(|(_, is_timely)| is_timely));
+        }
         self.offer_any_branches(now.mono);
         self.sign_any_lead(now, conn, &welcome);
         self.held_welcome = Some(HeldWelcome { conn, welcome, rebases: 0 });

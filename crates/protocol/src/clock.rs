@@ -66,6 +66,8 @@ pub struct LogClock {
     agreed: Option<ClockOffset>,
     /// The root's time, as last heard.
     root: Option<ClockOffset>,
+    /// That came over a link which was known to be prompt.
+    is_root_timely: bool,
     /// The latest that a warrant has been dated. Roots whose clocks are in doubt give no time, but go on dating those.
     warranted: Option<ClockOffset>,
     /// It was over [`FAR_AHEAD`] of the root's time when that was last heard, in this run or an earlier one.
@@ -99,6 +101,7 @@ impl LogClock {
             is_confirmed: false,
             agreed: None,
             root: None,
+            is_root_timely: false,
             warranted: None,
             is_far_ahead: false,
             unused_jump: (start > last + LONGEST_LEAP).then_some((last, start)),
@@ -127,6 +130,12 @@ impl LogClock {
     /// The root's time, less however long that took to arrive. `None` if it has not been heard since this start.
     pub fn roots_time(self, mono: Mono) -> Option<Time> {
         self.root.map(|root| root.at(mono))
+    }
+
+    /// The [date](LogClock::date), once the root's time has come promptly. A wall clock that is ahead of that then has no excuse.
+    pub fn checked_date(self, now: Now) -> Option<Time> {
+        let (root, date) = (self.roots_time(now.mono).filter(|_| self.is_root_timely)?, self.date(now));
+        Some(if Duration::between(root, date).abs() > CLOCKS_AGREE { root } else { date })
     }
 
     /// Whether it rests on a wall clock that could yet be overruled at no cost.
@@ -266,6 +275,7 @@ impl LogClock {
         self.restart(now, log);
 
         self.root = (root >= YEAR_2000).then(|| ClockOffset::new(root, now.mono));
+        self.is_root_timely = is_timely;
         if (-CLOCKS_AGREE..ROOT_TIME_DELAY).contains(&lead) {
             self.agreed = Some(now.wall_offset());
         }

@@ -18,7 +18,7 @@ use crate::series::Holders;
 use crate::vocabulary::Vocabulary;
 
 /// A depot's clock may be so far behind the roots'.
-const CLOCKS_APART: Millis = 250;
+pub const CLOCKS_APART: Millis = 250;
 
 pub struct Branch {
     layout: Arc<Layout>,

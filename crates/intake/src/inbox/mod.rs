@@ -10,6 +10,7 @@
 mod branch;
 mod entry;
 mod forerunners;
+mod redating;
 
 use std::collections::VecDeque;
 use std::io;
@@ -25,6 +26,7 @@ use tiertrack_query::{Log, MessageId, Time, Version};
 use self::branch::{Branch, News};
 pub use self::entry::{Entry, Part, Verdicts};
 use self::forerunners::Forerunners;
+use self::redating::OwnClock;
 use crate::delivery::{Delivery, Ids};
 use crate::series::Holders;
 use crate::{Files, side_file};
@@ -63,6 +65,8 @@ struct File {
     /// [`Inbox::heard_for`] when it was begun, and when it was last written to. One that an earlier process began is not written to.
     begun: Option<Duration>,
     written: Duration,
+    /// Until its arrivals have been [corrected](redating).
+    dated_by: Option<OwnClock>,
 }
 
 impl File {
@@ -93,6 +97,9 @@ pub struct Inbox {
     /// The last id that it has given to a message without one.
     drawn: u32,
     offer: Option<Offer>,
+    /// What dated the last that were kept, and the last that were given up, unless the roots had confirmed it.
+    dated_by: Option<OwnClock>,
+    dropped_by: Option<OwnClock>,
 }
 
 impl Inbox {
@@ -105,13 +112,33 @@ impl Inbox {
                 continue;
             };
             let bytes = disk.read(&name)?.map_or(0, |file| file.len());
-            files.push(File { number, known, mapped, bytes, latest: Time::MAX, begun: None, written: Duration::ZERO });
+            files.push(File {
+                number,
+                known,
+                mapped,
+                bytes,
+                latest: Time::MAX,
+                begun: None,
+                written: Duration::ZERO,
+                dated_by: None,
+            });
         }
         files.sort_by_key(|it| it.number);
         let marks = side_file::decode(&disk.read(MARKS)?.unwrap_or_default()).flatten().last().unwrap_or_default();
         let (heard_for, dropped_after, drawn) = (Duration::ZERO, Duration::ZERO, depot.log_id().0);
         let (disk, files) = (disk.clone(), files.into());
-        Ok(Inbox { disk, files, marks, heard_for, dropped_after, looked_at: None, drawn, offer: None })
+        Ok(Inbox {
+            disk,
+            files,
+            marks,
+            heard_for,
+            dropped_after,
+            looked_at: None,
+            drawn,
+            offer: None,
+            dated_by: None,
+            dropped_by: None,
+        })
     }
 
     /// See [`Depot::note_kept`].
@@ -138,6 +165,7 @@ impl Inbox {
             entry.ids = entry.ids.or_drawn(self.drawn, arrival);
         }
         let mapped = depot.layout().map(|layout| layout.history.last_remapping());
+        self.dated_by = OwnClock::of(depot, now);
         if let Err(error) = self.add((known, mapped), &entries) {
             if self.marks.dropped_to.is_none() {
                 tracing::warn!("cannot keep the messages of sensors that may have been put here: {error}");
@@ -151,10 +179,22 @@ impl Inbox {
         let Some(latest) = entries.iter().map(|it| it.latest).max() else { return Ok(()) };
         let is_young = |begun| self.heard_for < begun + WOULD_HAVE_HEARD / 4;
         if !self.files.back().is_some_and(|it| {
-            (it.known, it.mapped) == (known, mapped) && it.bytes < FILE_BYTES && it.begun.is_some_and(is_young)
+            (it.known, it.mapped) == (known, mapped)
+                && it.bytes < FILE_BYTES
+                && it.begun.is_some_and(is_young)
+                && it.dated_by.is_some() == self.dated_by.is_some()
         }) {
             let (number, written) = (self.files.back().map_or(0, |last| last.number + 1), self.heard_for);
-            self.files.push_back(File { number, known, mapped, bytes: 0, latest, begun: Some(written), written });
+            self.files.push_back(File {
+                number,
+                known,
+                mapped,
+                bytes: 0,
+                latest,
+                begun: Some(written),
+                written,
+                dated_by: self.dated_by,
+            });
         }
         let (file, bytes) = (self.files.back_mut().expect("one has been begun"), side_file::encode(entries));
         (file.latest, file.written) = (file.latest.max(latest), self.heard_for);
@@ -171,7 +211,7 @@ impl Inbox {
     /// Some that were read when the depot had so many sensors, and came by this time, are gone.
     pub fn note_drop(&mut self, known: usize, time: Time) {
         let read_to = self.read_to().unwrap_or(known).min(known.max(self.marks.read_to));
-        self.dropped_after = self.heard_for;
+        (self.dropped_after, self.dropped_by) = (self.heard_for, self.dropped_by.or(self.dated_by));
         self.mark(Marks { read_to, dropped_to: self.marks.dropped_to.max(Some(time)), ..self.marks });
     }
 
@@ -200,7 +240,12 @@ impl Inbox {
 
     /// Does a slice of the work of offering, if the depot waits for that, and otherwise forgets what it can.
     pub fn tend<L: Log>(&mut self, depot: &mut Depot<L>, now: Now, holders: &mut Holders) -> Result<(), IntakeError> {
+        if self.redate_a_file(depot, now)? {
+            return Ok(());
+        }
         if depot.awaits_kept() {
+            // The roots may have no time to give, and what has been offered must stay as it is.
+            self.files.iter_mut().for_each(|it| it.dated_by = None);
             return self.offer_slice(depot, now, holders);
         }
         let Some(last) = self.looked_at.replace(now.mono).filter(|_| self.read_to().is_some()) else { return Ok(()) };

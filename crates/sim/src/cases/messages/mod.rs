@@ -17,6 +17,7 @@ mod replays;
 mod scene;
 mod two_depots;
 mod two_disks;
+mod wrong_clocks;
 
 use std::ops::Range;
 
