@@ -116,6 +116,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [No timer decides a message's fate](no-timer-decides-a-fate.md)
 - [Packet ids that go round](packet-ids-that-go-round.md)
 - [Repeats that an id cannot tell](repeats-that-an-id-cannot-tell.md)
+- [Asking the hubs that hold the copy](asking-those-that-hold-the-copy.md)
 - [Twins](twins.md)
 - [Twins are counted](twins-are-counted.md)
 - [Depots sign what hubs keep](signed-copies.md)

@@ -109,7 +109,10 @@ impl Hub {
     }
 
     /// Notes what a handshake showed of a depot, or what this hub itself runs. The root is told if it is news.
-    pub fn note_facts(&mut self, name: &str, facts: NodeFacts) {
+    pub fn note_facts(&mut self, name: &str, mut facts: NodeFacts) {
+        if self.copy.is_named(name) {
+            facts.watches = self.watch.names().take(NodeFacts::MOST_WATCHED).map(str::to_owned).collect();
+        }
         let enrolment = &mut self.enrolment;
         // Another hub may have said something else meanwhile, so old news counts as news.
         let is_known = |(known, at): &(NodeFacts, Mono)| *known == facts && self.clock - *at < FACTS_REFRESH;

@@ -61,7 +61,7 @@ use self::history::KeptHistory;
 use self::indexed::ALL_TIME;
 use self::inquiries::PendingInquiry;
 pub use self::load::SignOfLife;
-pub use self::neighbours::{hubs_in_order, to_watch, watchers_of};
+pub use self::neighbours::hubs_in_order;
 use self::relay::Relay;
 pub use self::uplink::Minute;
 use self::uplink::Uplink;
@@ -72,6 +72,7 @@ use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{Home, HubToRoot, Membership, RootHeartbeat, RootToHub, Sync};
 use tiertrack_protocol::time::{ClockOffset, Duration, Mono, Wall};
 use tiertrack_protocol::timing::{CLOCK_GRAIN, CLOCK_TOLERANCE, HUB_CLOCK_EVERY, LEADERLESS, UNKNOWN_DEBT_WAIT};
+pub use tiertrack_protocol::watching::{to_watch, watchers_of};
 use tiertrack_protocol::{Conn, Effects, Event, Horizon, Now, Route, Traffic, Tuning};
 
 #[derive(Clone, Debug)]

@@ -1,6 +1,4 @@
-//! Which hubs watch which, and which a depot falls back on. Hubs are numbered in the fleet's order.
-
-use std::collections::BTreeSet;
+//! Which hubs a depot falls back on. Hubs are numbered in the fleet's order.
 
 /// The root takes about as long over an adoption as a hub takes to open so many depots, quiet ones among them. Adoptions go one after
 /// another, and hubs work side by side. So a move of `n` is quickest with the square root of `n` over this many fallbacks.
@@ -19,18 +17,12 @@ pub fn hubs_in_order(depot: &str, home: usize, siblings: usize, count: usize) ->
     steps.take(count).map(move |step| (home + step) % count)
 }
 
-/// The hubs that this one of `count` should watch: the one before it, whose depots stand by here, and one far
-/// from it in the list, in case neighbours fail together.
-pub fn to_watch(hub: usize, count: usize) -> impl Iterator<Item = usize> {
-    BTreeSet::from([count - 1, count / 2]).into_iter().filter(|&step| step > 0).map(move |step| (hub + step) % count)
-}
-
-pub fn watchers_of(hub: usize, count: usize) -> impl Iterator<Item = usize> {
-    (0..count).filter(move |&other| to_watch(other, count).any(|watched| watched == hub))
-}
-
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
+    use tiertrack_protocol::watching::watchers_of;
+
     use super::*;
 
     #[test]

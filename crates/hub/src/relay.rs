@@ -57,6 +57,7 @@ struct Lookup {
     /// A name is in the parcel once for each number under which the sender has such readings. For each place, and by sensor, its last.
     places: Vec<usize>,
     names: BTreeMap<SensorNo, usize>,
+    if_lacking: Outcome,
 }
 
 impl Lookup {
@@ -114,9 +115,8 @@ impl Lookup {
             }
             paired[index].unwrap_or_else(|| match counted.get(&(name, time)) {
                 _ if near.filter_map(|(&key, &(own, it))| Some((key, own, it?))).any(is_twin) => Outcome::Taken,
-                None if !found.is_whole || untimed.is_some_and(|it| it.age.earliest(time) < time - QUEUE_SOUGHT) => {
-                    Outcome::Unknown
-                }
+                None if !found.is_whole => self.if_lacking,
+                None if untimed.is_some_and(|it| it.age.earliest(time) < time - QUEUE_SOUGHT) => Outcome::Unknown,
                 Some(&(_, Some(own))) if is_of_another(own, stamp, untimed) => Outcome::Conflict,
                 counted => Outcome::of(value, counted.map(|it| it.0)),
             })
@@ -186,7 +186,7 @@ impl Hub {
         let names = BTreeMap::from_iter(numbers);
         let filter = Filter { after: -1, to: log.cursor.time, own_times: Some((first, last)) };
         let walk = self.look_up(&log.name, log.cursor.mark(), filter, names.keys().copied().collect());
-        Some(Lookup { walk, depot, question: question.clone(), readings, places, names })
+        Some(Lookup { walk, depot, question: question.clone(), readings, places, names, if_lacking: log.if_lacking })
     }
 
     fn finish_lookups(&mut self) {

@@ -157,6 +157,10 @@ impl Watch {
         self.trusted.extend(names);
     }
 
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.targets.iter().map(|target| &*target.route.name)
+    }
+
     pub fn targets(&self) -> usize {
         self.targets.len()
     }

@@ -76,6 +76,9 @@ pub struct NodeFacts {
     pub address: Option<String>,
     /// What a hub says is wrong with the disk that has its copy of its depots' logs.
     pub disk: Option<DiskFault>,
+    /// The hubs that a hub watches, and so keeps copies for.
+    #[serde(default)]
+    pub watches: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,8 +102,13 @@ impl Request {
 }
 
 impl NodeFacts {
+    pub const MOST_WATCHED: usize = 16;
+
     pub fn is_bounded(&self) -> bool {
         let is_plain = |text: &String| text.len() <= LONGEST_FIELD && text.bytes().all(|byte| byte.is_ascii_graphic());
-        [&self.release].into_iter().chain(&self.address).all(is_plain) && (0..1 << 40).contains(&self.expires)
+        [&self.release].into_iter().chain(&self.address).all(is_plain)
+            && (0..1 << 40).contains(&self.expires)
+            && self.watches.len() <= NodeFacts::MOST_WATCHED
+            && self.watches.iter().all(|name| name.len() <= crate::validate::LONGEST_NAME)
     }
 }

@@ -52,6 +52,7 @@ pub mod twins;
 pub mod unread;
 pub mod validate;
 pub mod warrant;
+pub mod watching;
 pub mod wire;
 
 pub use archival::Archival;

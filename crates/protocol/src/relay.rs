@@ -4,7 +4,7 @@
 //! repeats anything. The depot that asks has the readings on its disk, and asks again until each is dealt with.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Age, DepotId, MAX_VALUE, MessageId, Millis, Reading, SensorNo, Stamp, Time, Version};
+use tiertrack_query::{Age, DepotId, HubId, MAX_VALUE, MessageId, Millis, Reading, SensorNo, Stamp, Time, Version};
 pub use tiertrack_series::Point;
 use tiertrack_series::{Decoder, Encoder};
 
@@ -135,6 +135,9 @@ impl Body {
                     && is_of_usual_size(&signed.signature)
                     && Body::from(signed.word.clone()).is_bounded()
             }
+            Body::Check(_, parcel) | Body::Pass(parcel) | Body::Passed(parcel, _) => {
+                parcel.size() <= Parcel::MOST_BYTES && parcel.asked.len() <= Parcel::MOST_ASKED
+            }
             _ => self.size() <= Parcel::MOST_BYTES,
         }
     }
@@ -162,6 +165,8 @@ pub enum Outcome {
     Alike,
     /// Ask again, with all that came [earlier](Parcel::earlier).
     TellMore,
+    /// This hub cannot reach all of the log, and there is another to [ask](Parcel::asked).
+    NotAt(HubId),
 }
 
 impl Outcome {
@@ -188,6 +193,9 @@ pub struct Parcel {
     /// For each name, if any has an age.
     #[serde(default)]
     pub earlier: Vec<Earlier>,
+    /// The hubs that have [failed](Outcome::NotAt) to answer this check from a copy.
+    #[serde(default)]
+    pub asked: Vec<HubId>,
 }
 
 type Waiting = (Age, Option<Millis>, Millis, bool);
@@ -208,6 +216,8 @@ pub struct CoveredLog {
     pub cursor: Cursor,
     /// For each of a parcel's names, its numbers in that log.
     pub numbers: Vec<Vec<SensorNo>>,
+    /// What to say of a reading that may be in a part of it which is out of this hub's reach.
+    pub if_lacking: Outcome,
 }
 
 impl Relayed {
@@ -271,6 +281,8 @@ impl Parcel {
     pub const MOST_BYTES: usize = 4096;
     /// Up to this size, it travels even while the budget has nothing to spare.
     pub const SMALL_BYTES: usize = 512;
+    /// A log is with two hubs and their watchers, which is six unless those have changed.
+    pub const MOST_ASKED: usize = 32;
 
     pub fn pack(readings: &[(&str, Point)]) -> Parcel {
         let (mut names, mut encoder) = (Vec::new(), Encoder::default());

@@ -117,6 +117,7 @@ fn unsimulated() -> [Sent; 4] {
     let facts = NodeFacts {
         release: "0.2.0".into(),
         serial_tag: 5,
+        watches: vec!["h1".into()],
         expires: 1_870_000_000,
         address: Some("a:1".into()),
         disk: None,

@@ -34,4 +34,4 @@ pub use index::Origins;
 pub use memory_disk::{Faults, MemoryDisk};
 pub use read::{Lack, Query, Trace};
 pub use service::{Reply, Request, RequestId};
-pub use store::{Health, Limits, Store, Write};
+pub use store::{Health, Holding, Limits, Store, Write};

@@ -73,10 +73,18 @@ impl Store {
 
     /// For each depot that has sent its records here itself, the mark and log time of the latest.
     pub fn tips(&self) -> Vec<(String, Mark, Time)> {
-        let own =
-            self.index.shelves().iter().filter(|(shelf, _)| shelf.origin.is_none() && shelf.kind == Kind::Records);
-        let latest = own.flat_map(|(shelf, blocks)| Some(shelf).zip(blocks.iter().max_by_key(|block| block.last)));
-        latest.map(|(shelf, block)| (shelf.depot.clone(), block.end, block.last)).collect()
+        self.holdings(None).into_iter().map(|it| (it.depot, it.end, it.to)).collect()
+    }
+
+    /// What it has of each depot from one origin, as in [`crate::Write`].
+    pub fn holdings(&self, origin: Option<&str>) -> Vec<crate::Holding> {
+        let shelves = self.index.shelves().iter();
+        let theirs = shelves.filter(|(shelf, _)| shelf.origin.as_deref() == origin && shelf.kind == Kind::Records);
+        let holdings = theirs.filter_map(|(shelf, blocks)| {
+            let (after, last) = (blocks.iter().map(|it| it.after).min()?, blocks.iter().max_by_key(|it| it.last)?);
+            Some(crate::Holding { depot: shelf.depot.clone(), end: last.end, after, to: last.last })
+        });
+        holdings.collect()
     }
 
     fn try_to_read(&mut self, query: &Query, unreadable: &[Place]) -> Result<Trace, Place> {

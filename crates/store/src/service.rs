@@ -3,7 +3,7 @@
 use tiertrack_query::{Mark, Time};
 use tiertrack_records::fetch::{Answer, Ask};
 
-use crate::{Health, Origins, Query, Store, Trace, Write};
+use crate::{Health, Holding, Origins, Query, Store, Trace, Write};
 
 pub type RequestId = u64;
 
@@ -12,7 +12,13 @@ pub enum Request {
     Write(Write),
     Read(Query),
     Tips,
-    Fetch { depot: String, origins: Origins, ask: Ask },
+    /// What this watched hub has passed on.
+    Holdings(String),
+    Fetch {
+        depot: String,
+        origins: Origins,
+        ask: Ask,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -22,6 +28,7 @@ pub enum Reply {
     Read(Trace),
     /// As from [`Store::tips`].
     Tips(Vec<(String, Mark, Time)>),
+    Holdings(Vec<Holding>),
     Fetched(Answer),
     Failed,
 }
@@ -51,6 +58,7 @@ impl Store {
         for (id, read) in reads {
             let reply = match read {
                 Request::Tips => Reply::Tips(self.tips()),
+                Request::Holdings(origin) => Reply::Holdings(self.holdings(Some(&origin))),
                 Request::Read(query) if self.is_proven() => {
                     self.read_if_able(&query).map_or(Reply::Failed, Reply::Read)
                 }

@@ -26,6 +26,15 @@ impl Limits {
     pub const DEFAULT: Limits = Limits { bytes: 64 << 30, keep: Duration::from_hours(7 * 24) };
 }
 
+/// The log times that some of a depot's records span, and the mark of the last. There may be gaps between.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Holding {
+    pub depot: String,
+    pub end: tiertrack_query::Mark,
+    pub after: tiertrack_query::Time,
+    pub to: tiertrack_query::Time,
+}
+
 /// Records to keep.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Write {

@@ -73,6 +73,23 @@ struct InFlight {
     unknown: BTreeSet<Kept>,
     /// By name, what it tells of earlier messages, in the parcel's order.
     earlier: Vec<(String, Earlier)>,
+    /// As it went to this stop, and what the hubs that lacked some of that depot's log have made of each reading.
+    parcel: Parcel,
+    found: Vec<Outcome>,
+}
+
+impl InFlight {
+    /// One hub may hold one part of a log, and the next another. So each is given the whole parcel, and what any has found stands.
+    fn add_found(&mut self, runs: &[(Outcome, u16)]) {
+        let outcomes = runs.iter().flat_map(|&(outcome, count)| repeat_n(outcome, count.into()));
+        let mut before = std::mem::take(&mut self.found).into_iter();
+        let best = |outcome| match (before.next(), outcome) {
+            (None | Some(Outcome::NotAt(_) | Outcome::Unknown), _) => outcome,
+            (Some(found), Outcome::NotAt(_) | Outcome::Unknown) => found,
+            _ => outcome,
+        };
+        self.found = outcomes.take(self.kept.len()).map(best).collect();
+    }
 }
 
 impl Errands {
@@ -138,6 +155,8 @@ impl<L: Log> Depot<L> {
                     has_settled_any: false,
                     unknown: BTreeSet::new(),
                     earlier: Vec::new(),
+                    parcel: Parcel::default(),
+                    found: Vec::new(),
                 },
                 &pasts,
             );
@@ -223,6 +242,11 @@ impl<L: Log> Depot<L> {
             flight.kept.drain(if flight.is_backwards { 0..had - keeps } else { keeps..had });
             self.errands.0.entry(route.clone()).or_default().next = (first_left.sensor, first_left.time);
         };
+        self.send_parcel(mono, route, peer, InFlight { parcel, found: Vec::new(), ..flight });
+    }
+
+    fn send_parcel(&mut self, mono: Mono, route: Route, peer: DepotId, mut flight: InFlight) {
+        let parcel = flight.parcel.clone();
         let body = if let Route::Check(_, fleet) = route { Body::Check(fleet, parcel) } else { Body::Pass(parcel) };
         flight.id = self.next_relay_id();
         self.send_relayed(mono, Relayed { peer, id: flight.id, body });
@@ -242,14 +266,20 @@ impl<L: Log> Depot<L> {
         });
         let Some((route, mut flight)) = awaited else { return Ok(()) };
         let runs = if flight.fleet == self.numbering.layout.fleet { runs } else { &[] };
+        flight.add_found(runs);
+        let lacking = flight.found.iter().find_map(|it| if let Outcome::NotAt(hub) = it { Some(*hub) } else { None });
+        if let Some(hub) = lacking.filter(|_| flight.parcel.asked.len() < Parcel::MOST_ASKED) {
+            flight.parcel.asked.push(hub);
+            self.send_parcel(now.mono, route, peer, flight);
+            return Ok(());
+        }
         let told = flight.earlier.iter().map(|it| it.1.runs.len()).sum();
         if let (Route::Check(..), Some(first)) = (&route, runs.len().checked_sub(told)) {
             let mut counts = runs[first..].iter().map(|it| it.1);
             flight.earlier.iter_mut().for_each(|it| it.1.note_counted(&mut counts));
         }
-        let outcomes = runs.iter().flat_map(|&(outcome, count)| repeat_n(outcome, count.into()));
         let with = |wanted: Outcome| {
-            Vec::from_iter(flight.kept.iter().zip(outcomes.clone()).filter(|it| it.1 == wanted).map(|it| *it.0))
+            Vec::from_iter(flight.kept.iter().zip(&flight.found).filter(|it| *it.1 == wanted).map(|it| *it.0))
         };
         let conflict =
             (Reason::Conflict, "another value has counted for this time, at a depot that this sensor has come from");

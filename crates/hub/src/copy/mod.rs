@@ -3,6 +3,7 @@
 //! Durability is an input: the hub makes [`Request`]s of its store, and hears the [`Reply`]s later. `reports` holds a depot's
 //! report until its records are on disks, and `session` works out `copied_to` and what to ask the depot for. `watchers` passes
 //! records on to the hubs that watch this one, and `watched` is the other end of that. `packing` makes those pushes small. `totals` gets what spares a rebuild most of the log.
+//! `recall` takes back what a lost disk had of depots that are off.
 //!
 //! No answer depends on any of it. A disk that fails or hangs makes no report miss its beat, `copied_to` then trails
 //! unless a watcher has the records, and the root is told why. Nothing here looks at more depots than the event concerns.
@@ -10,6 +11,7 @@
 mod authorship;
 mod health;
 mod packing;
+mod recall;
 mod reports;
 mod session;
 mod totals;
@@ -81,6 +83,7 @@ pub(crate) struct Copying {
     has_failed_a_search: bool,
     watchers: BTreeMap<Conn, Watcher>,
     watched: BTreeMap<Conn, Watched>,
+    recalls: recall::Recalls,
 }
 
 /// Why a request was made.
@@ -97,6 +100,10 @@ enum Purpose {
     KeepWatched(Conn, RequestId, String),
     /// To find what is lacking of a watched hub's depot.
     Check(Conn),
+    /// To tell this hub what it has passed on.
+    Holdings(String),
+    /// To find what is lacking of a log that a watcher holds.
+    Recall,
     /// For a piece of the archive, under this number.
     Archive(RequestId),
     /// To keep this depot's totals.
@@ -108,6 +115,10 @@ enum Purpose {
 }
 
 impl Copying {
+    pub fn is_named(&self, name: &str) -> bool {
+        self.name.as_deref() == Some(name)
+    }
+
     fn next_id(&mut self) -> RequestId {
         self.last_id += 1;
         self.last_id
@@ -147,6 +158,7 @@ impl Hub {
     pub fn with_store(mut self, name: &str) -> Hub {
         (self.copy.name, self.copy.watched_by) = (Some(name.to_owned()), self.clock + GIVE_UP + ANSWER);
         self.copy.request(self.clock, Purpose::Tips, Request::Tips);
+        Vec::from_iter(self.watch.names().map(str::to_owned)).iter().for_each(|hub| self.read_holdings(hub));
         self
     }
 
@@ -173,6 +185,10 @@ impl Hub {
     fn hear_store(&mut self, purpose: Purpose, reply: Reply) {
         let (is_written, trace, answer) = match reply {
             Reply::Tips(tips) => return self.hear_tips(tips),
+            Reply::Holdings(holdings) => {
+                let Purpose::Holdings(hub) = purpose else { unreachable!("nothing else asks for them") };
+                return self.tell_holdings(hub, holdings);
+            }
             Reply::Read(trace) => (false, Some(trace), None),
             Reply::Fetched(answer) => (false, None, Some(answer)),
             reply => (reply == Reply::Written, None, None),
@@ -182,13 +198,15 @@ impl Hub {
         }
         if is_written {
             self.doubt_unkept_totals();
+            self.resume_recalls();
         }
         if is_written && std::mem::take(&mut self.copy.has_failed_a_search) {
             self.tell_of_more_copies(None);
         }
         self.copy.has_failed_a_search |= matches!(purpose, Purpose::Fetch(..)) && answer.is_none();
         match purpose {
-            Purpose::Tips => {}
+            Purpose::Tips | Purpose::Holdings(_) => {}
+            Purpose::Recall => self.hear_recall_survey(trace),
             Purpose::KeepTotals(depot) => self.copy.unkept_totals.extend((!is_written).then_some(depot)),
             Purpose::KeepRefilled(id) => self.walk_on(id, is_written),
             Purpose::Fetch(None, id) => self.hear_holder(id, Holder::Store, answer.unwrap_or(Answer::UNSURE)),
@@ -245,7 +263,10 @@ impl Hub {
                     self.greet_watcher(conn);
                     self.greet_peer(conn, None);
                 }
-                Heard::Watching(conn, hub) => self.greet_peer(conn, Some(hub)),
+                Heard::Watching(conn, hub) => {
+                    self.greet_watched(conn, &hub);
+                    self.greet_peer(conn, Some(hub));
+                }
                 Heard::Fetch(conn, message) => self.hear_peer(conn, message),
                 Heard::Gone(conn) => {
                     self.copy.watched.remove(&conn);

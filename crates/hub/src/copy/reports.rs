@@ -292,7 +292,7 @@ impl Hub {
         if let Some((number, lacks)) =
             self.session(conn).filter(|_| is_watched).and_then(|it| Some((it.number, it.take_refill(clock)?)))
         {
-            self.refill(self.links[&conn].name().to_owned(), (conn, number), &lacks);
+            self.refill(self.links[&conn].name().to_owned(), Some((conn, number)), &lacks);
         }
         let session = self.session(conn).filter(|_| has_reported);
         if let Some(wanted) = session.and_then(|session| session.next_ask(clock, clock - COPY_WAIT)) {

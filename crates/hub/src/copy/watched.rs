@@ -27,6 +27,8 @@ pub(crate) enum Ack {
     },
     /// Answered with pushes, and then [`Push::Supplied`].
     Want(Want),
+    /// What it has that the other has passed on. See [`super::recall`].
+    Holds(Vec<Want>),
 }
 
 /// The records with `after < logged_at <= to`, of the log that ends at `end`.
@@ -90,6 +92,7 @@ impl Hub {
                 };
                 stretches.iter().for_each(|stretch| watched.follow(&depot, stretch));
                 self.pass_on_if_own(&depot, stretches[0].batches[0].logged_at);
+                self.copy.recalls.note_held(&hub);
                 let write = Write { depot: depot.clone(), origin: Some(hub), stretches, totals: None };
                 self.copy.request(self.clock, Purpose::KeepWatched(conn, id, depot), Request::Write(write));
             }

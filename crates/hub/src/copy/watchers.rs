@@ -163,6 +163,7 @@ impl Hub {
             Ack::Want(want) if !self.copy.tips.contains_key(&want.depot) => {
                 self.out.send(conn, Push::Supplied(Time::MAX).frame())
             }
+            Ack::Holds(holdings) => self.hear_holdings(holdings),
             Ack::Want(want) => watcher.want = Some(want),
             Ack::Kept { id, is_kept } => {
                 let Some((_, bytes)) = watcher.unanswered.remove(&id) else { return };

@@ -39,6 +39,7 @@ pub(crate) struct Fetching {
 impl Hub {
     /// Call in each step. Returns when to call again.
     pub(crate) fn tend_fetches(&mut self) -> Mono {
+        self.start_on_values();
         let mut search_at = self.tend_searches();
         while self.start_walk() {
             search_at = self.tend_searches();

@@ -2,7 +2,7 @@
 //!
 //! The hub fetches what an empty disk would. Its driver then does what that depot would do with it, on another thread.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_protocol::fetch::Fetched;
 use tiertrack_protocol::message::{HubToRoot, WantValues};
@@ -12,12 +12,13 @@ use tiertrack_query::{DepotId, MeasureNo, Spans};
 use super::walks::Purpose;
 use crate::Hub;
 
-/// Each holds an hour of a depot's log. The root asks again for any other.
+/// Each holds an hour of a depot's log. Any other waits, since the root may not ask again.
 const MOST_AT_ONCE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Values {
     under_way: BTreeSet<DepotId>,
+    waiting: BTreeMap<DepotId, Box<WantValues>>,
     fetched: Vec<Rebuild>,
     unsent: Vec<(DepotId, HubToRoot)>,
 }
@@ -36,8 +37,16 @@ impl Values {
 
 impl Hub {
     pub(crate) fn hear_values_wanted(&mut self, want: Box<WantValues>) {
-        let under_way = &mut self.fetching.values.under_way;
-        if under_way.len() < MOST_AT_ONCE && under_way.insert(want.depot) {
+        if !self.fetching.values.under_way.contains(&want.depot) {
+            self.fetching.values.waiting.insert(want.depot, want);
+        }
+    }
+
+    pub(super) fn start_on_values(&mut self) {
+        while self.fetching.values.under_way.len() < MOST_AT_ONCE
+            && let Some((depot, want)) = self.fetching.values.waiting.pop_first()
+        {
+            self.fetching.values.under_way.insert(depot);
             let log = tiertrack_protocol::fetch::Want::Rebuild { end: want.cursor.mark(), time: want.cursor.time };
             self.walk(want.name.clone(), log, Purpose::Values(want));
         }
@@ -61,8 +70,10 @@ impl Hub {
     }
 
     pub(crate) fn send_values(&mut self) {
-        let is_free = self.stream.is_some() && self.uplink.is_free();
-        if let Some((depot, message)) = self.fetching.values.unsent.pop_if(|_| is_free) {
+        while self.stream.is_some()
+            && self.uplink.is_free()
+            && let Some((depot, message)) = self.fetching.values.unsent.pop()
+        {
             self.fetching.values.under_way.remove(&depot);
             self.uplink.send(&message, &mut self.out);
         }

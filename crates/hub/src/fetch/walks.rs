@@ -34,8 +34,10 @@ struct Errand {
 }
 
 pub(super) enum Purpose {
-    /// For the store, from other hubs. This link's session waits for it, and for these further walks.
-    Refill(Conn, u32, Vec<Want>),
+    /// For the store, from other hubs. This link's session, or else a recall, waits for it and for these further walks.
+    Refill(Option<(Conn, u32)>, Vec<Want>),
+    /// For a recall, the totals that the log rests on.
+    Totals,
     /// For these sensors, of which it has found so much, newest first.
     Lookup(Vec<SensorNo>, Vec<Batch>),
     Values(Box<WantValues>),
@@ -54,12 +56,18 @@ pub struct LookedUp {
 }
 
 impl Hub {
-    /// Gets what it can of these from other hubs, which costs no depot anything. It then calls [`Hub::hear_refilled`].
-    pub(crate) fn refill(&mut self, depot: String, (conn, session): (Conn, u32), lacks: &[Lack]) {
+    /// Gets what it can of these from other hubs, which costs no depot anything. It then calls [`Hub::hear_refilled`], or with
+    /// no `session` [`Hub::hear_recalled`].
+    pub(crate) fn refill(&mut self, depot: String, session: Option<(Conn, u32)>, lacks: &[Lack]) {
         let want = |&Lack { after, to, end }: &Lack| Want::Records { end, after, to, own_times: None };
         let mut wants = Vec::from_iter(lacks.iter().map(want));
         let first = wants.pop().expect("something is lacking");
-        self.walk(depot, first, Purpose::Refill(conn, session, wants));
+        self.walk(depot, first, Purpose::Refill(session, wants));
+    }
+
+    /// It then calls [`Hub::end_recall`].
+    pub(crate) fn find_totals(&mut self, depot: String, end: Mark, time: Time) {
+        self.walk(depot, Want::Rebuild { end, time }, Purpose::Totals);
     }
 
     /// Finds some sensors' records in the log that ends at a mark, wherever that is held. The outcome must be taken.
@@ -86,7 +94,11 @@ impl Hub {
     pub(super) fn walk(&mut self, depot: String, want: Want, purpose: Purpose) -> WalkId {
         let walks = &mut self.fetching.walks;
         walks.last_id.0 += 1;
-        let place = if matches!(purpose, Purpose::Refill(..) | Purpose::Legend(_)) { walks.waiting.len() } else { 0 };
+        let place = if matches!(purpose, Purpose::Refill(..) | Purpose::Legend(_) | Purpose::Totals) {
+            walks.waiting.len()
+        } else {
+            0
+        };
         walks.waiting.insert(place, (walks.last_id, Errand { depot, walk: Walk::new(want), purpose }));
         walks.last_id
     }
@@ -106,17 +118,20 @@ impl Hub {
     pub(crate) fn walk_on(&mut self, id: WalkId, is_kept: bool) {
         let Some(Errand { depot, walk, purpose }) = self.fetching.walks.running.get_mut(&id) else { return };
         let (mut tiers, mut is_wanted) = (Tier::Store..=Tier::Archive, true);
-        if let Purpose::Refill(conn, _, wants) = purpose {
+        if let Purpose::Refill(session, wants) = purpose {
             while let Some(want) = wants.pop_if(|_| walk.ask().is_none()) {
                 *walk = Walk::new(want);
             }
-            (tiers, is_wanted) = (Tier::Peers..=Tier::Peers, is_kept && self.links.contains_key(conn));
+            (tiers, is_wanted) =
+                (Tier::Peers..=Tier::Peers, is_kept && session.is_none_or(|it| self.links.contains_key(&it.0)));
+        } else if let Purpose::Totals = purpose {
+            tiers = Tier::Peers..=Tier::Peers;
         }
         if let Some((ask, depot)) = walk.ask().filter(|_| is_wanted).map(|ask| (ask, depot.clone())) {
             return self.search(depot, ask, Client::Walk(id), tiers);
         }
         let errand = self.fetching.walks.running.remove(&id).expect("it was there a moment ago");
-        self.end_walk(id, errand);
+        self.end_walk(id, errand, is_kept);
     }
 
     pub(super) fn hear_step(&mut self, id: WalkId, answer: Answer) {
@@ -136,16 +151,18 @@ impl Hub {
                 let batches = walk.take_stretches().into_iter().flat_map(|stretch| stretch.batches);
                 found.extend(batches.rev().map(|batch| only(sensors, batch)).filter(|batch| !batch.is_empty()));
             }
-            Purpose::Values(_) | Purpose::Mark(_) | Purpose::Legend(_) => {}
+            Purpose::Values(_) | Purpose::Mark(_) | Purpose::Legend(_) | Purpose::Totals => {}
         }
         self.walk_on(id, true);
     }
 
-    fn end_walk(&mut self, id: WalkId, Errand { depot, walk, purpose }: Errand) {
+    fn end_walk(&mut self, id: WalkId, Errand { depot, walk, purpose }: Errand, is_kept: bool) {
         let (reached, mut fetched) = (walk.reached(), walk.into_fetched());
         tiertrack_records::proof::strip(&mut fetched.stretches);
         match purpose {
-            Purpose::Refill(conn, session, _) => self.hear_refilled(conn, session),
+            Purpose::Refill(Some((conn, session)), _) => self.hear_refilled(conn, session),
+            Purpose::Refill(None, _) => self.hear_recalled(is_kept),
+            Purpose::Totals => self.end_recall(fetched.totals),
             Purpose::Lookup(_, mut batches) => {
                 batches.reverse();
                 self.fetching.walks.looked_up.insert(id, LookedUp { batches, is_whole: fetched.holes.is_empty() });

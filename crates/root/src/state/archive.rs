@@ -16,8 +16,7 @@ const DRAIN_ASKS: (u32, u32) = (6, 15);
 
 impl State {
     /// A hub archives only the depots that have opened a session in its present run. What any other has yet to have archived would
-    /// stay in the copies until those expire, if it never came back. So the hubs are asked in turn: first its last, and the next two,
-    /// which watch that.
+    /// stay in the copies until those expire, if it never came back. So the hubs are asked in turn: first those that hold its copy.
     pub(super) fn drain_absent_depots(&mut self) {
         // After a failure, the budget is needed first for the depots that are about to come back.
         let can_wait = !self.ticks.is_multiple_of(DRAIN_ROUND * u64::from(DRAIN_ASKS.1));
@@ -29,7 +28,7 @@ impl State {
                 self.forget_failed_places(id);
             }
             let depot = &self.depots[id as usize];
-            let (round, last) = (depot.rounds_undrained, depot.via.unwrap_or(self.catalog.depots[id as usize].home));
+            let round = depot.rounds_undrained;
             if !self.owes_archive(id)
                 || !self.is_unattended(id)
                 || !(depot.retirement.is_let_go() || self.is_absent(id))
@@ -41,10 +40,10 @@ impl State {
             }
             self.depots[id as usize].rounds_undrained = round.wrapping_add(1);
             let later = round.saturating_sub(DRAIN_ASKS.0);
-            let turn = if later == 0 { round % 3 } else { later / DRAIN_ASKS.1 };
-            let hubs = (last..self.hubs.len() as HubId).chain(0..last).filter(|&hub| self.hubs[hub as usize].is_up());
+            let (hubs, holders) = (self.hubs_to_search(id), self.hubs_with_copy(id).len().max(1));
+            let turn = if later == 0 { round as usize % holders } else { (later / DRAIN_ASKS.1) as usize };
             if later.is_multiple_of(DRAIN_ASKS.1)
-                && let Some(hub) = hubs.cycle().nth(turn as usize % self.hubs.len())
+                && let Some(&hub) = hubs.get(turn % hubs.len().max(1))
             {
                 self.ask_to_drain(hub, id);
             }

@@ -14,7 +14,7 @@ use tiertrack_protocol::message::{CohortId, RootToHub, WantValues};
 use tiertrack_protocol::timing::{VALUES_RETRY, VALUES_WAIT};
 use tiertrack_protocol::validate::has_few_windows;
 use tiertrack_protocol::{Cursor, DepotConfig, Digest, Intervals, Silence, Silent};
-use tiertrack_query::{Catalog, Cell, DepotId, HubId, Key, MeasureNo, Query, Span, Spans, Time, Version};
+use tiertrack_query::{Catalog, Cell, DepotId, Key, MeasureNo, Query, Span, Spans, Time, Version};
 
 use super::State;
 use super::depots::List;
@@ -28,6 +28,12 @@ pub(crate) struct LastValues {
     parts: Spans<Cell>,
     pub per_depot: Intervals<MeasureNo>,
     silent: Silent,
+}
+
+impl LastValues {
+    pub fn is_exact_in(&self, key: Key<Cell>) -> bool {
+        self.parts.get(&key).is_none_or(|span| span.width() == 0)
+    }
 }
 
 impl State {
@@ -100,7 +106,7 @@ impl State {
         cohort.members.iter().copied().filter(is_wanted).collect()
     }
 
-    /// Asks the hubs in turn.
+    /// Asks all the hubs that hold its copy at once, since there may be no second try. After that, it asks every hub in turn.
     fn ask_for_values(&mut self, id: DepotId) {
         let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
         if depot
@@ -109,19 +115,23 @@ impl State {
         {
             return;
         }
-        let hubs = depot.via.into_iter().chain(0..self.hubs.len() as HubId);
-        let (mut well, times) =
-            (hubs.filter(|&hub| self.hubs[hub as usize].is_up()).cycle(), depot.values_asked.map_or(0, |it| it.1));
-        let Some(hub) = well.nth(times as usize % self.hubs.len()) else { return };
+        let (all, times) = (self.hubs_to_search(id), depot.values_asked.map_or(0, |it| it.1));
+        if all.is_empty() {
+            return;
+        }
+        let at_once = if times == 0 { self.hubs_with_copy(id).len().max(1) } else { 1 };
+        let hubs = &all[times as usize % all.len()..][..at_once];
         let config = DepotConfig { digest: self.index.digest(id), ..DepotConfig::default() }.into();
         // The fleet decides only which sensors are in `latest`.
         let cursor = Cursor { fleet: self.cursor(id).fleet.max(depot.retirement.latest_from()), ..self.cursor(id) };
         let want = WantValues { name: entry.name.clone(), depot: id, cursor, config };
         self.depots[id as usize].values_asked = Some((self.now, times.saturating_add(1)));
-        self.tell(hub, self.with_configs(RootToHub::WantValues(want.into()), [id].into()));
+        for &hub in hubs {
+            self.tell(hub, self.with_configs(RootToHub::WantValues(want.clone().into()), [id].into()));
+        }
     }
 
-    /// One that could be let go without them waits only for the first hub's answer.
+    /// One that could be let go without them waits only for an answer to the first ask.
     fn awaits_values(&self, id: DepotId) -> bool {
         self.depots[id as usize].values_asked.is_some_and(|(at, times)| times == 1 && self.now - at < VALUES_WAIT)
     }
@@ -130,6 +140,11 @@ impl State {
     pub(super) fn hear_values(&mut self, depot: DepotId, at: (Time, Digest), values: Spans<MeasureNo>) {
         let record = self.depots.get(depot as usize).filter(|it| it.values_asked.is_some());
         let Some(from) = record.and_then(|it| it.cohort).filter(|id| !self.is_live(&self.cohorts[id])) else { return };
+        // A hub has the copy, but the config has changed since it was asked. So the next ask is a first one again.
+        if at.1 != self.index.digest(depot) && self.awaits_values(depot) && !self.is_as_release_0_6() {
+            self.depots[depot as usize].values_asked = None;
+            return;
+        }
         let (cursor, is_known) =
             (self.cursor(depot), |key: &Key<MeasureNo>| self.index.rule_of(depot, key.id).is_some());
         if at != (cursor.time, self.index.digest(depot))
@@ -150,7 +165,17 @@ impl State {
         self.close_accounts(from, &gone);
         self.fence(from);
         self.depots[depot as usize].values_asked = None;
+        self.wait_on_for_neighbours(from);
         self.release_departing();
+    }
+
+    /// The same hubs work out the values of a whole cohort, a few at a time. So the wait for the rest runs from the last that came.
+    fn wait_on_for_neighbours(&mut self, cohort: CohortId) {
+        let members =
+            self.cohorts.get(&cohort).filter(|_| !self.is_as_release_0_6()).into_iter().flat_map(|it| &it.members);
+        for id in Vec::from_iter(members.copied().filter(|&id| self.awaits_values(id))) {
+            self.depots[id as usize].values_asked = Some((self.now, 1));
+        }
     }
 
     /// The depots that cannot depart, each with the absent depots that it is waiting for.
@@ -178,6 +203,9 @@ impl State {
         // A migration that has replaced them leaves nothing to take back. Nor did earlier releases, of several depots'.
         let is_alone = members.len() == 1;
         let can_take_back = !is_replaced && (is_alone || !self.is_as_release_0_5());
+        if can_take_back && !is_alone {
+            self.leave_together(&members, &parts);
+        }
         for member in members {
             let depot = &mut self.depots[member as usize];
             let (per_depot, silent) = (depot.reported.per_depot.clone(), depot.reported.silent.clone());
@@ -215,6 +243,7 @@ impl State {
         depot.reported.silent = Silent(working.map(|(_, no)| (no, Silence::default())).collect());
         depot.losses.broke(old);
         depot.retirement.part_from_ledger();
+        self.left_together.retain(|it| !it.has(id));
         // Older queries have been held for earlier breaks already, and a group that they have gained since lost nothing.
         self.hold_forgotten_windows(id, old.version + 1);
         self.hold_unfilled(id, old.filling.filled, old.newest, |query| query.born <= old.version);
@@ -257,24 +286,15 @@ impl State {
         }
     }
 
-    /// Undoes [`State::dissolve`], for windows. A window's maximum may stay where it was entered, since the depot will only raise it. But the width that
-    /// it left there must go, or the window would never settle. That can be told from another's only if no other has left any.
+    /// Undoes [`State::dissolve`], for windows.
     fn put_back(&mut self, depot: DepotId, LastValues { parts, per_depot, silent }: LastValues) {
         let id = self.new_cohort(None);
         self.transfer(depot, Some(id));
         let has_latest = self.depots[depot as usize].retirement.latest_from() <= self.cursor(depot).fleet;
         for (key, span) in parts.into_iter().filter(|it| it.0.window.is_some() || has_latest) {
-            let Some(rule) = self.rule(key.id) else { continue };
-            self.set_part(id, key, Some(span));
-            if !rule.fold.is_extreme() {
-                self.enter(key, Span::ZERO.minus(span));
-            } else if self
-                .index
-                .contributors(key.id)
-                .iter()
-                .all(|&other| self.depots[other as usize].has_left_no_width())
-            {
-                self.narrow_entered(key, rule.fold, span);
+            if self.rule(key.id).is_some() {
+                self.set_part(id, key, Some(span));
+                self.withdraw_entered(key, span);
             }
         }
         self.unsettled.extend(self.index.outline(depot).cells());
@@ -290,6 +310,9 @@ impl State {
             if self.rule(key.id).is_some_and(|rule| !rule.fold.is_extreme()) {
                 self.enter(key, Span::ZERO.minus(span));
             }
+        }
+        if was_there {
+            self.note_taken_back(depot, values);
         }
         was_there
     }
@@ -310,11 +333,5 @@ impl State {
                 }
             }
         }
-    }
-}
-
-impl super::cohort::Depot {
-    fn has_left_no_width(&self) -> bool {
-        !self.retirement.is_let_go() && !self.retirement.is_in_ledger() && self.losses.last_words().is_empty()
     }
 }

@@ -76,6 +76,9 @@ pub(crate) struct HubRecord {
     prompt_at: Option<Mono>,
     #[serde(default)]
     pub(super) strain: Strain,
+    /// The last hubs to say that they watch it, the latest first.
+    #[serde(default)]
+    pub(super) watchers: Vec<HubId>,
 }
 
 impl HubRecord {
@@ -94,6 +97,7 @@ impl HubRecord {
             activated_at: None,
             prompt_at: None,
             strain: Strain::default(),
+            watchers: Default::default(),
         }
     }
 

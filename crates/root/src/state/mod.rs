@@ -34,9 +34,11 @@ mod claims;
 pub(super) mod clock;
 pub(super) mod cohort;
 pub(super) mod configs;
+mod copies;
 #[cfg(test)]
 mod costs;
 mod dating;
+mod departure_widths;
 mod departures;
 pub(super) mod depots;
 pub(super) mod derived;
@@ -156,6 +158,8 @@ pub struct State {
     /// The leader's time at the last tick.
     ticked_at: Option<Time>,
     restore_id: u64,
+    #[serde(default)]
+    left_together: Vec<departure_widths::LeftTogether>,
     /// See [`State::allow_unsigned_copies`].
     unsigned_to: Option<Time>,
     #[serde(default)]
@@ -320,6 +324,7 @@ impl State {
     /// so one that is added and not listed here does not compile.
     fn saved(&self) -> State {
         State {
+            left_together: self.left_together.clone(),
             catalog: self.catalog.clone(),
             access: self.access.clone(),
             registry: self.registry.clone(),

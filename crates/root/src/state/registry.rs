@@ -186,6 +186,7 @@ impl State {
     pub(super) fn hear_facts(&mut self, hub: HubId, nodes: Vec<(String, NodeFacts)>) {
         for (name, mut facts) in nodes {
             if name == self.catalog.hubs[hub as usize].name {
+                self.note_watcher(hub, &facts.watches);
                 self.registry.hubs.insert(hub, facts);
             } else if let Some(depot) = self.working_depot(&name) {
                 // A link outlives a renewal, so one hub may still know only the certificate from before.

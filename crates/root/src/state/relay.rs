@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_protocol::message::RootToHub;
-use tiertrack_protocol::relay::{Body, CoveredLog, Parcel, Relayed};
+use tiertrack_protocol::relay::{Body, CoveredLog, Outcome, Parcel, Relayed};
 use tiertrack_protocol::timing::TAKEN_AFTER_RELEASE;
 use tiertrack_query::{DepotId, HubId, SensorNo, Stay, Time};
 
@@ -106,11 +106,16 @@ impl State {
         if !is_final || fleet > self.catalog.fleet_version {
             return None;
         }
-        // Any hub may have a copy, or be able to read the archive. The one that it last came through is the likeliest.
-        let others = Vec::from_iter((0..self.hubs.len() as HubId).filter(is_up));
-        let last = self.depots[to as usize].via.filter(|hub| is_up(hub) && message.id.is_multiple_of(2));
-        let any = others.get((message.id / 2) as usize % others.len().max(1)).copied();
-        Some((own_hub.or(last).or(any)?, Some(self.covered_log(to, parcel).into())))
+        // Any other hub can read the archive, and may have had the depot as a guest. So each check ends at another of those.
+        let (holders, all) = (self.hubs_with_copy(to), self.hubs_to_search(to));
+        let others = &all[holders.len()..];
+        let other = others.get(message.id as usize % others.len().max(1));
+        let hubs = own_hub.iter().chain(&holders).chain(other).copied();
+        let mut unasked = hubs.filter(|hub| !parcel.asked.contains(hub));
+        let hub = unasked.next().or(all.first().copied())?;
+        let has_more = unasked.any(|it| it != hub) && parcel.asked.len() < Parcel::MOST_ASKED;
+        let if_lacking = if has_more { Outcome::NotAt(hub) } else { Outcome::Unknown };
+        Some((hub, Some(self.covered_log(to, parcel, if_lacking).into())))
     }
 
     fn stays_at<'a>(&'a self, depot: DepotId, parcel: &'a Parcel) -> impl Iterator<Item = (&'a String, &'a Stay)> {
@@ -119,7 +124,7 @@ impl State {
         stays.filter(move |(name, _)| names.contains(name))
     }
 
-    fn covered_log(&self, depot: DepotId, parcel: &Parcel) -> CoveredLog {
+    fn covered_log(&self, depot: DepotId, parcel: &Parcel, if_lacking: Outcome) -> CoveredLog {
         let entry = &self.catalog.depots[depot as usize];
         let retired = (0..=SensorNo::MAX).zip(&entry.sensors).filter(|(_, sensor)| sensor.retired.is_some());
         let retired = Vec::from_iter(retired);
@@ -128,6 +133,7 @@ impl State {
             name: entry.name.clone(),
             cursor: self.cursor(depot),
             numbers: parcel.names.iter().map(numbers).collect(),
+            if_lacking,
         }
     }
 }

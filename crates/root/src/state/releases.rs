@@ -60,6 +60,13 @@ impl State {
         // More than a restored cursor covers may have counted there.
         let is_gone = is_retired && !self.awaits_arrears(depot) && self.forgotten_to(depot).is_none();
         let is_ordered = self.depots[depot as usize].release_ordered >= self.last_departure(depot);
+        // A hub that is down parks nothing, and may yet come back and report.
+        let dead_hub = self.hub_of(depot).filter(|&hub| self.hubs[hub as usize].is_down());
+        if let Some(hub) = dead_hub.filter(|_| is_ordered && !self.is_as_release_0_6())
+            && !self.is_released(depot, self.last_departure(depot))
+        {
+            self.orphan(hub);
+        }
         let may_impose = (is_gone || is_ordered) && self.hub_of(depot).is_none();
         if may_impose && !self.is_as_release_0_4 && !self.is_released(depot, self.last_departure(depot)) {
             let release = self.enter_release(depot, self.last_departure(depot));

@@ -74,6 +74,10 @@ impl Retirement {
         std::mem::take(&mut self.is_in_ledger)
     }
 
+    pub(super) fn values(&self) -> Option<&LastValues> {
+        if let Stage::LetGo { values, .. } = &self.stage { values.as_deref() } else { None }
+    }
+
     pub(super) fn values_mut(&mut self) -> Option<&mut Shared<LastValues>> {
         if let Stage::LetGo { values, .. } = &mut self.stage { values.as_mut() } else { None }
     }

@@ -88,6 +88,24 @@ fn a_watcher_that_was_away_gets_the_log_of_a_depot_that_is_gone_from_a_hub_that_
 }
 
 #[test]
+fn the_log_of_a_depot_that_is_off_outlasts_new_disks_at_each_hub_in_turn() {
+    for hubs in [2, 3, 8] {
+        let (mut world, depot) = (network(hubs, 1), Node::Depot(0));
+        after(&mut world, Action::Unplug { node: depot }, 5000);
+        for hub in (0..hubs).chain([0]) {
+            after(&mut world, Action::Kill { node: Node::Hub(hub) }, 0);
+            after(&mut world, Action::HubDisk { hub, fault: DiskFault::Lost }, 0);
+            after(&mut world, Action::Start { node: Node::Hub(hub) }, 40_000);
+        }
+        world.check_all_copied().unwrap();
+        after(&mut world, Action::Wipe { depot: 0 }, 0);
+        after(&mut world, Action::Start { node: depot }, 60_000);
+        let source = &world.shown.0.sources[0];
+        assert!(!source.stale && source.hole.is_none() && source.broke_at.is_none(), "{hubs} hubs: {source:?}");
+    }
+}
+
+#[test]
 fn a_backlog_that_a_report_overtakes_is_copied_after_it() {
     let mut world = network(2, 1);
     after(&mut world, Action::cut(Node::Depot(0), None), 3 * 3_600_000);

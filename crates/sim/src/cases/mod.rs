@@ -50,6 +50,7 @@ mod looking_back;
 mod lost_disks;
 mod lost_notes;
 mod lost_twice;
+mod many_hubs;
 mod messages;
 mod misjudged_runs;
 mod moved_runs;

@@ -93,7 +93,7 @@ impl Desk {
 }
 
 pub fn facts(peer: &Peer, release: String, address: Option<String>) -> NodeFacts {
-    NodeFacts { release, serial_tag: peer.serial, expires: peer.expires, address, disk: None }
+    NodeFacts { release, serial_tag: peer.serial, expires: peer.expires, address, ..NodeFacts::default() }
 }
 
 /// Asks another node, as this one. Only [`Ask::Present`] has no reply.
