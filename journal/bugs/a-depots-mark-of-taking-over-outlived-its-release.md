@@ -7,4 +7,4 @@ and been stale for the weeks until its hubs were upgraded.
 
 **Fix.** The file's name ends with the wire version.
 
-**Test.** `the_earlier_program_runs_on_an_untouched_folder_until_a_hub_speaks_this_release_and_never_after` starts with 0.4.0's file in the folder.
+**Test.** `the_earlier_program_runs_on_an_untouched_folder_until_a_hub_of_this_release_has_a_root_and_never_after` starts with 0.4.0's file in the folder.

@@ -18,6 +18,11 @@ impl Catalog {
         fleet.sensor_labels.iter().position(|name| is_sent_by(name)).filter(|_| !is_label)
     }
 
+    /// Whether the change has that column, and not as a label.
+    pub fn takes_senders_from(&self, edit: &FleetEdit) -> bool {
+        self.column_of_senders(&edit.rows, Some(edit)).is_some()
+    }
+
     pub(crate) fn has_senders(&self) -> bool {
         self.mappings.iter().any(|it| !it.is_mapping())
     }

@@ -20,8 +20,9 @@ use toml::{Table, Value};
 
 const REQUIRED: &str = "config";
 const OPTIONAL: &str = "optional_config";
+const DEFAULT: &str = "default";
 /// The last is meant for one start, and would lose data if it were left in a file.
-const NOT_SETTINGS: [&str; 4] = [REQUIRED, OPTIONAL, "help", "trust_disk"];
+const NOT_SETTINGS: [&str; 5] = [REQUIRED, OPTIONAL, DEFAULT, "help", "trust_disk"];
 
 /// The options that name configuration files.
 #[derive(clap::Args, Clone, Debug)]
@@ -33,6 +34,9 @@ pub struct ConfigArgs {
     /// The same, but it need not exist. It is read after every --config.
     #[arg(long = "optional-config", id = OPTIONAL, value_name = "FILE")]
     optional_config: Vec<PathBuf>,
+    /// An option that those files may override.
+    #[arg(long, id = DEFAULT, value_name = "NAME=VALUE")]
+    default: Vec<String>,
 }
 
 /// Adds to `words` the options in the files that they name. Mistakes in `words` are left for the real parse to report.
@@ -43,6 +47,10 @@ pub fn expand(program: Command, mut words: Vec<OsString>) -> anyhow::Result<Vec<
     let command = program.find_subcommand(name).expect("it has just been matched");
 
     let mut settings = Vec::<(&Arg, Vec<String>)>::new();
+    for default in given.try_get_many::<String>(DEFAULT).into_iter().flatten().flatten() {
+        let (key, value) = default.split_once('=').context("write --default NAME=VALUE")?;
+        settings.push(setting(command, key, value.into())?);
+    }
     for id in [REQUIRED, OPTIONAL] {
         for path in given.try_get_many::<PathBuf>(id).into_iter().flatten().flatten() {
             let read = read(command, path, id == OPTIONAL).with_context(|| format!("cannot use {}", path.display()))?;
@@ -61,14 +69,15 @@ fn read<'a>(command: &'a Command, path: &Path, is_optional: bool) -> anyhow::Res
         Err(error) if is_optional && error.kind() == ErrorKind::NotFound => String::new(),
         text => text?,
     };
-    let setting = |(key, value): (String, Value)| {
-        let is_settable = |option: &&Arg| !NOT_SETTINGS.contains(&option.get_id().as_str());
-        let option = command.get_arguments().filter(is_settable).find(|option| option.get_long() == Some(&key));
-        let name = command.get_name();
-        let option = option.with_context(|| format!("`{key}` is not a setting; see `tiertrack {name} --help`"))?;
-        Ok((option, spell(option, &key, value)?))
-    };
-    text.parse::<Table>()?.into_iter().map(setting).collect()
+    text.parse::<Table>()?.into_iter().map(|(key, value)| setting(command, &key, value)).collect()
+}
+
+fn setting<'a>(command: &'a Command, key: &str, value: Value) -> anyhow::Result<(&'a Arg, Vec<String>)> {
+    let is_settable = |option: &&Arg| !NOT_SETTINGS.contains(&option.get_id().as_str());
+    let option = command.get_arguments().filter(is_settable).find(|option| option.get_long() == Some(key));
+    let name = command.get_name();
+    let option = option.with_context(|| format!("`{key}` is not a setting; see `tiertrack {name} --help`"))?;
+    Ok((option, spell(option, key, value)?))
 }
 
 fn spell(option: &Arg, key: &str, value: Value) -> anyhow::Result<Vec<String>> {
@@ -119,6 +128,13 @@ mod tests {
         let Program::Node { name, port, hubs, quiet, .. } =
             Program::try_parse_from(words).map_err(|it| it.to_string())?;
         Ok((name, port, hubs, quiet))
+    }
+
+    #[test]
+    fn a_file_overrides_a_default() {
+        let defaults = ["--name", "a", "--default", "hub=x", "--default", "hub=y=1"];
+        assert_eq!(parse(&[""], &defaults).unwrap().2, ["x", "y=1"]);
+        assert_eq!(parse(&["hub = 'z'"], &defaults).unwrap().2, ["z"]);
     }
 
     #[test]

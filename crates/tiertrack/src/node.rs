@@ -53,6 +53,11 @@ pub fn init_logging() {
     tracing_subscriber::registry().with(lines).with(levels).init();
 }
 
+/// A path that starts this very program again, even if its file has been replaced since.
+pub fn own_program() -> PathBuf {
+    std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| "/proc/self/exe".into())
+}
+
 /// Lifts the limit on open files as far as allowed. The usual 1,024 is below our own caps on connections.
 pub fn raise_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;

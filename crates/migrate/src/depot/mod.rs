@@ -14,6 +14,7 @@ use std::sync::Arc;
 use tiertrack_depot::SavedConfig;
 use tiertrack_log::{Directory, DiskLog};
 use tiertrack_protocol::Cursor;
+use tiertrack_protocol::message::Home;
 use tiertrack_query::{Evaluator, Log, SavedEvaluator, Time, is_gone};
 
 use self::eras::Eras;
@@ -128,8 +129,17 @@ fn past_damage<T>(log: &mut DiskLog, read: impl Fn(&DiskLog) -> io::Result<T>) -
 
 /// Whether a folder has a note that no earlier release can read. It changes nothing.
 pub fn is_converted(folder: &Path) -> bool {
+    note_in(folder).is_some_and(|bytes| note(&bytes) == Ok(None))
+}
+
+/// The hubs that a depot of an earlier release has learned of, with its home first. It changes nothing.
+pub fn homes(folder: &Path) -> Vec<Home> {
+    note_in(folder).and_then(|bytes| stored_note(&bytes).ok()??.copy("homes").ok()).unwrap_or_default()
+}
+
+fn note_in(folder: &Path) -> Option<Vec<u8>> {
     let draft = Directory::inspect(folder).and_then(|folder| DiskLog::draft(Arc::new(folder)));
-    draft.is_ok_and(|log| log.note().is_some_and(|bytes| note(bytes) == Ok(None)))
+    draft.ok()?.note().map(<[u8]>::to_vec)
 }
 
 /// A note in this release's format, if it is in an earlier one's.

@@ -59,7 +59,9 @@ impl State {
             let entry = self.entry(who, time, act);
             let diff =
                 if diff.is_some() { diff } else { entry.apply_to(&mut self.catalog).map_err(Outcome::Refused)? };
-            if self.catalog.version != before.version && self.would_bar_way_back(&entry) {
+            if self.catalog.version != before.version && self.would_bar_way_back(&entry)
+                || self.would_be_lost_on_the_way_back(&entry)
+            {
                 return Err(Outcome::MayGoBack);
             }
             Ok((self.enact(&entry, diff), entry))

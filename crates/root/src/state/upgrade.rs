@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::answers::AuditEntry;
-use tiertrack_protocol::history::Entry;
+use tiertrack_protocol::history::{Act, Entry};
 use tiertrack_query::{DepotId, Millis, Time};
 
 use super::State;
@@ -45,6 +45,17 @@ impl State {
             WayBack::To0_5 => entry.stops_release_0_5(),
             WayBack::To0_6 => entry.stops_release_0_6(),
         })
+    }
+
+    /// Releases before 0.6.0 pass over a token of a kind that they lack, and make a label of `sent_by`.
+    pub(super) fn would_be_lost_on_the_way_back(&self, entry: &Entry) -> bool {
+        matches!(self.upgrade.way_back, Some(WayBack::To0_4 | WayBack::To0_5))
+            && !self.is_as_release_0_6
+            && match &entry.act {
+                Act::Grant { .. } => true,
+                Act::Fleet(edit) => self.catalog.takes_senders_from(edit),
+                _ => false,
+            }
     }
 
     /// A new query or rule first revives the sensors of retired depots that have yet to hear, and release 0.4.0 stops at that.
@@ -94,6 +105,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
+    use tiertrack_protocol::{Role, Token};
     use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText};
 
     use super::*;
@@ -165,6 +177,31 @@ mod tests {
         state.keep_way_back(WayBack::To0_6);
         assert_eq!(change(&mut state, Change::ApplyFleet(fleet("customer").into())), Outcome::MayGoBack);
         assert!(matches!(change(&mut state, picking), Outcome::Fleet(_)));
+    }
+
+    #[test]
+    fn a_token_that_release_0_5_would_pass_over_waits_too() {
+        let create = |name: &str, role| Change::CreateToken {
+            name: name.into(),
+            token: Token::new([name.len() as u8; 32], role),
+        };
+        let mut state = founded();
+        state.keep_way_back(WayBack::To0_5);
+        assert_eq!(change(&mut state, create("auditor", Role::Audit)), Outcome::MayGoBack);
+        assert_eq!(change(&mut state, create("screen", Role::View)), Outcome::Done);
+        state.keep_way_back(WayBack::To0_6);
+        assert_eq!(change(&mut state, create("auditor", Role::Audit)), Outcome::Done);
+    }
+
+    #[test]
+    fn so_does_a_column_of_senders_which_it_would_make_a_label() {
+        let (mut state, mut sent_by) = (founded(), fleet("client"));
+        sent_by.sensor_labels.push("sent_by".into());
+        sent_by.sensors[0].labels.push("a840".into());
+        state.keep_way_back(WayBack::To0_5);
+        assert_eq!(change(&mut state, Change::ApplyFleet(sent_by.clone().into())), Outcome::MayGoBack);
+        state.keep_way_back(WayBack::To0_6);
+        assert!(matches!(change(&mut state, Change::ApplyFleet(sent_by.into())), Outcome::Fleet(_)));
     }
 
     /// How far a depot's copies need no signature, after an upgrade at time zero, reports at these times, and then these words from it.

@@ -89,8 +89,7 @@ fn restart(why: impl Display, patience: Option<u32>) -> std::io::Error {
     // The operator vouched for the disk as it was then.
     let arguments = std::env::args_os().skip(1).filter(|argument| argument != "--trust-disk");
     let variables = patience.map(|it| (PATIENCE, it.to_string()));
-    let exec = |program| std::process::Command::new(program).args(arguments).envs(variables).exec();
-    std::env::current_exe().map_or_else(|error| error, exec)
+    std::process::Command::new(crate::node::own_program()).args(arguments).envs(variables).exec()
 }
 
 impl Supervisor {

@@ -135,7 +135,7 @@ fn a_reader_gets_a_port_of_its_own_and_no_key_and_the_roots_are_told_of_it() {
     assert!(network.nodes[0].command.join(" ").contains("--reader http://mid:8474"));
     let read = |name: &str| fs::read_to_string(scratch.path().join("plan/hosts/records").join(name)).unwrap();
     let unit = read("tiertrack-reader.service");
-    assert!(unit.contains(r#""/etc/tiertrack/reader.token" "--url" "http://control:8470""#), "{unit}");
+    assert!(unit.contains(r#""/etc/tiertrack/reader.token" "--default" "url=http://control:8470""#), "{unit}");
     assert_eq!(read("files"), "");
 }
 
@@ -163,4 +163,22 @@ fn units_are_valid_with_systemd() {
     let verdict = Command::new("systemd-analyze").arg("verify").arg(&unit).output().unwrap();
     assert!(!String::from_utf8_lossy(&verdict.stderr).contains("tiertrack-root-r1"), "{verdict:?}");
     succeeded(verdict);
+}
+
+#[test]
+fn names_with_combining_marks_or_of_any_length_are_planned_and_reach_their_units_whole() {
+    let (scratch, long) = (tempfile::tempdir().unwrap(), "Распределительный центр Санкт-Петербург Север".repeat(2));
+    let (names, fleet) = (["दिल्ली".to_owned(), format!("{long} 1"), format!("{long} 2")], scratch.path().join("own"));
+    let rows = |row: fn(&String) -> String| String::from_iter(names.iter().map(row));
+    fs::create_dir(&fleet).unwrap();
+    fs::write(fleet.join("depots.csv"), "depot,hub\n".to_owned() + &rows(|name| format!("{name},h\n"))).unwrap();
+    fs::write(fleet.join("sensors.csv"), "sensor,depot\n".to_owned() + &rows(|name| format!("s{name},{name}\n")))
+        .unwrap();
+    fs::write(fleet.join("queries.toml"), "").unwrap();
+    fs::write(scratch.path().join("hosts"), "a root\na hub\nb depot\n").unwrap();
+    let options = "deploy --fleet own --hosts hosts --out plan --no-archive --no-vault".split(' ');
+    succeeded(Command::new(PROGRAM).args(options).current_dir(&scratch).output().unwrap());
+    let files = fs::read_dir(scratch.path().join("plan/hosts/b")).unwrap();
+    let units = String::from_iter(files.map(|file| fs::read_to_string(file.unwrap().path()).unwrap()));
+    names.iter().for_each(|name| assert!(units.contains(&format!(r#""--name" "{name}""#)), "{units}"));
 }

@@ -189,3 +189,19 @@ fn a_request_past_a_limit_is_refused_and_the_reader_goes_on() {
         }
     }
 }
+
+#[test]
+fn it_goes_on_once_its_programs_file_has_been_replaced() {
+    let (network, [from, to]) = with_readings("1");
+    let (mut command, address) = (network.folder().network().unwrap().unwrap().reader.unwrap().command, free_address());
+    let (place, program) = (command.iter().position(|it| it == "--http").unwrap() + 1, network.path("program"));
+    command[place] = address.to_string();
+    let install =
+        || succeeded(Command::new("cp").args(["--remove-destination", &command[0]]).arg(&program).output().unwrap());
+    install();
+    let _process = Group::spawn(Command::new(&program).args(&command[1..]));
+    let reader = Reader { url: format!("http://{address}"), token: network.token.clone() };
+    until("it listens", || bare_client().get(format!("{}/-/ready", reader.url)).send().is_ok());
+    install();
+    assert!(reader.text("record", &[("sensor", "t1"), ("from", &from), ("to", &to)]).contains("3.5"));
+}

@@ -6,7 +6,7 @@ use std::path::Path;
 use rustix::process::Signal;
 use tiertrack::pki::Role;
 
-use crate::common::{Network, now, tiertrack, write_fleet};
+use crate::common::{Network, now, succeeded, tiertrack, until, write_fleet};
 
 fn is_running(pid: Option<u32>) -> bool {
     Path::new(&format!("/proc/{}", pid.unwrap())).exists()
@@ -96,4 +96,19 @@ fn a_node_that_cannot_start_is_reported_in_its_own_words() {
     let failed = tiertrack(["up", "--fleet", &fleet, "--data", &data, "--tune", "no-such-setting=1"]);
     assert!(!failed.status.success() && String::from_utf8_lossy(&failed.stderr).contains("no-such-setting"));
     assert!(!scratch.path().join("network/nodes.json").exists());
+}
+
+#[test]
+fn it_resumes_though_its_folder_still_has_a_depot_that_has_been_retired() {
+    let mut network = Network::start();
+    succeeded(network.cli("r1", &["fleet", "export", "export"]));
+    for file in ["depots.csv", "sensors.csv"].map(|name| network.path("export").join(name)) {
+        let text = fs::read_to_string(&file).unwrap();
+        fs::write(file, String::from_iter(text.split_inclusive('\n').filter(|row| !row.contains("d2")))).unwrap();
+    }
+    succeeded(network.cli("r1", &["fleet", "apply", "export", "--yes"]));
+    until("d2 has heard", || network.api("d2").stream("/-/ready").is_err());
+    network.down(Signal::TERM);
+    network.up(&["--no-sensors"]);
+    assert_eq!(network.await_value("total", network.log("d1", "t1", 3.0)), Some(3.0));
 }

@@ -17,6 +17,9 @@ use super::{Origin, Restore, State, Wait};
 use crate::Command;
 use crate::vault::VaultStep;
 
+/// More commands than the roots of 40 hubs apply in a day, at under 100 a second.
+const DAYS_OF_VERSIONS: u64 = 1 << 24;
+
 /// Why an operator has brought a backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -40,7 +43,7 @@ impl State {
                 if !had_a_hub {
                     self.note_known_version();
                 }
-                self.skip_unrecorded_versions();
+                self.pass_an_upgrades_versions(time);
                 self.note_known_version();
                 self.leave_earlier_states_behind(time);
                 false
@@ -150,14 +153,15 @@ impl State {
 
     /// Lost roots may have shown later versions, but none has ever applied a command for each microsecond since 1970.
     pub(in crate::state) fn pass_unknown_versions(&mut self, time: Time) {
-        match (time.max(0) as u64).saturating_mul(1000).min(1 << 52) {
-            microseconds if microseconds > self.version => self.version = microseconds,
-            _ => self.skip_unrecorded_versions(),
-        }
+        let microseconds = (time.max(0) as u64).saturating_mul(1000).min(1 << 52);
+        self.version =
+            if microseconds > self.version { microseconds } else { self.version.saturating_add(DAYS_OF_VERSIONS) };
     }
 
-    /// Passes over more commands than the roots of 40 hubs apply in a day, at under 100 a second.
-    fn skip_unrecorded_versions(&mut self) {
-        self.version = self.version.saturating_add(1 << 24);
+    /// The same, but a version that fits in 32 bits goes on doing so.
+    fn pass_an_upgrades_versions(&mut self, time: Time) {
+        let enough = self.version.saturating_add(DAYS_OF_VERSIONS);
+        self.pass_unknown_versions(time);
+        self.version = self.version.min(enough);
     }
 }

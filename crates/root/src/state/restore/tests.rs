@@ -259,3 +259,11 @@ fn a_depot_that_is_retired_while_a_migration_awaits_it_is_still_awaited() {
     change(&mut state, Change::CallItARestore);
     assert!(!state.is_catching_up());
 }
+
+#[test]
+fn an_upgrade_soon_after_an_epoch_leaves_the_version_no_later_than_the_time() {
+    let mut state = restored(after([founding(1)]), &History::default());
+    let before = state.version;
+    state.go_on_from_backup(UPGRADE, &History::default(), 7, 6000);
+    assert!(before < state.version && state.version <= 6_000_000);
+}

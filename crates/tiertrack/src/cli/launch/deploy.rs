@@ -130,7 +130,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     unless_missing(fs::remove_dir_all(&per_host))?;
     let mut needs = BTreeMap::<&str, BTreeSet<PathBuf>>::new();
     for (site, node) in plan.sites.iter().zip(&nodes) {
-        let unit_file = per_host.join(&site.host).join(format!("tiertrack-{}.service", file_name(site)));
+        let unit_file = per_host.join(&site.host).join(file_name("tiertrack-", site, ".service"));
         // These can be made again, and a sync each would take a large fleet minutes.
         fs::create_dir_all(per_host.join(&site.host))?;
         fs::write(unit_file, unit_of_node(node, &config.settings(site), &config, &state, &args).text())?;
@@ -330,7 +330,7 @@ struct Unit {
 fn unit_of_node(node: &Node, settings: &Path, config: &Folder, state: &Folder, args: &Args) -> Unit {
     let mut unit = Unit {
         description: format!("{} {}", node.role, node.name),
-        command: node.command.clone(),
+        command: if node.role == Role::Root { with_default(&node.command, "reader") } else { node.command.clone() },
         settings: settings.into(),
         // A node renews its own certificate, and a root notes beside it how far its data had got.
         writable: [state.path(), &node.tls].map(|path| path.display().to_string()).into(),
@@ -338,6 +338,10 @@ fn unit_of_node(node: &Node, settings: &Path, config: &Folder, state: &Folder, a
         // Roots that have all rebooted choose the network's time by their clocks.
         needs_time: node.role == Role::Root,
     };
+    // Alerts would otherwise link to the address that it listens on, which is any.
+    if node.role == Role::Root && args.open_http {
+        unit.command.extend(["--default".into(), format!("page-url={}", node.http)]);
+    }
     let (store, keys) =
         if node.role == Role::Root { (&args.vault, "vault.env") } else { (&args.archive, "archive.env") };
     match store.as_ref().filter(|_| node.role != Role::Depot).map(Location::folder) {
@@ -352,12 +356,32 @@ fn unit_of_node(node: &Node, settings: &Path, config: &Folder, state: &Folder, a
 fn unit_of_reader(command: &[String], config: &Folder, args: &Args) -> Unit {
     let keys = args.archive.as_ref().filter(|it| it.folder().is_none()).map(|_| config.path().join("archive.env"));
     let settings = config.path().join("reader.toml");
-    Unit { description: "reader".into(), command: command.into(), settings, keys, ..Unit::default() }
+    Unit { description: "reader".into(), command: with_default(command, "url"), settings, keys, ..Unit::default() }
+}
+
+/// By the rules of systemd.syntax(7), which has no escape such as Rust's `\u{94d}`.
+fn quoted(word: &str) -> String {
+    let escape = |letter: char| match letter {
+        '%' => "%%".to_owned(),
+        '"' | '\\' => format!("\\{letter}"),
+        _ if letter.is_ascii_control() => format!("\\x{:02x}", u32::from(letter)),
+        _ => letter.to_string(),
+    };
+    format!("\"{}\"", String::from_iter(word.chars().map(escape)))
+}
+
+/// Lets the settings override an option that has an address of the API. They may have turned on TLS there, or put a proxy in front.
+fn with_default(command: &[String], option: &str) -> Vec<String> {
+    let (flag, mut command) = (format!("--{option}"), command.to_vec());
+    while let Some(place) = command.iter().position(|word| *word == flag) {
+        (command[place], command[place + 1]) = ("--default".into(), format!("{option}={}", command[place + 1]));
+    }
+    command
 }
 
 impl Unit {
     fn text(&self) -> String {
-        let quote = |word: &String| format!("{word:?}").replace('%', "%%");
+        let quote = |word: &String| quoted(word);
         let settings = ["--optional-config".into(), self.settings.display().to_string()];
         let command = Vec::from_iter(self.command.iter().chain(&settings).map(|word| quote(word).replace('$', "$$")));
         let environment = self.keys.as_ref().map(|keys| format!("EnvironmentFile=-{}\n", keys.display()));

@@ -16,6 +16,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use ring::digest::{SHA256, digest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -24,6 +25,9 @@ use crate::daemon::root::earlier;
 use crate::files::{self, Readers};
 use crate::pki::{self, Authority, DEFAULT_DAYS, Peer, Role};
 
+/// In bytes, on every usual file system and for systemd.
+const LONGEST_FILE_NAME: usize = 255;
+const KEPT_OF_A_LONG_NAME: usize = 120;
 const FLEET_FILES: [&str; 6] = ["depots.csv", "sensors.csv", "queries.toml", "rules.toml", "hubs.csv", "mappings.toml"];
 /// Issuing a certificate is mostly waiting for the disk, which can sync many files at once.
 const ISSUERS: usize = 32;
@@ -66,20 +70,20 @@ impl Folder {
     }
 
     pub(super) fn tls(&self, site: &Site) -> PathBuf {
-        self.0.join("tls").join(file_name(site))
+        self.0.join("tls").join(folder_name(site))
     }
 
     /// A node's configuration file, which only people write.
     pub(super) fn settings(&self, site: &Site) -> PathBuf {
-        self.0.join(file_name(site) + ".toml")
+        self.0.join(file_name("", site, ".toml"))
     }
 
     pub(super) fn data(&self, site: &Site) -> PathBuf {
-        self.0.join("data").join(file_name(site))
+        self.0.join("data").join(folder_name(site))
     }
 
     pub(super) fn log(&self, site: &Site) -> PathBuf {
-        self.0.join("logs").join(file_name(site) + ".log")
+        self.0.join("logs").join(file_name("", site, ".log"))
     }
 
     pub(super) fn reader_log(&self) -> PathBuf {
@@ -167,13 +171,25 @@ impl Folder {
     }
 }
 
-/// `ROLE-NAME`, with anything unsafe in a file name or a systemd unit's name written in hexadecimal.
-pub(super) fn file_name(site: &Site) -> String {
+/// `ROLE-NAME`, with anything unsafe in a file name or a systemd unit's name written in hexadecimal. If that is too long, a hash
+/// stands for its end.
+pub(super) fn file_name(prefix: &str, site: &Site, suffix: &str) -> String {
     let safe = |byte: u8| match byte.is_ascii_alphanumeric() || b"-_.".contains(&byte) {
         true => char::from(byte).to_string(),
         false => format!(":{byte:02x}"),
     };
-    format!("{}-{}", site.role, site.name.bytes().map(safe).collect::<String>())
+    let mut stem = format!("{prefix}{}-{}", site.role, site.name.bytes().map(safe).collect::<String>());
+    if stem.len() + suffix.len() > LONGEST_FILE_NAME {
+        let hash = digest(&SHA256, site.name.as_bytes());
+        let hash = String::from_iter(hash.as_ref()[..8].iter().map(|byte| format!("{byte:02x}")));
+        stem = format!("{}::{hash}", &stem[..prefix.len() + KEPT_OF_A_LONG_NAME]);
+    }
+    stem + suffix
+}
+
+/// It is shortened only if its log's name is, so a node that has ever run keeps its folders.
+fn folder_name(site: &Site) -> String {
+    file_name("", site, ".log").strip_suffix(".log").expect("it has just been added").into()
 }
 
 pub(super) fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {

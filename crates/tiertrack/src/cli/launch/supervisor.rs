@@ -1,6 +1,6 @@
 //! The processes of a network on this machine. A node that dies is reaped and reported, and stays dead.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
@@ -40,8 +40,8 @@ impl Supervisor {
         Self { nodes, running: HashMap::new(), exits: JoinSet::new() }
     }
 
-    /// Starts every node from the top down, and returns once all are ready. Fails if one dies first.
-    pub async fn start_all(&mut self, before_depots: impl Future<Output = ()>) -> anyhow::Result<()> {
+    /// Starts every node from the top down, and returns once all in the running fleet are ready. Fails if one dies first.
+    pub async fn start_all(&mut self, token: &str, before_depots: impl Future<Output = ()>) -> anyhow::Result<()> {
         let (mut starting, mut unready) = (Vec::new(), Vec::new());
         let mut before_depots = Some(before_depots);
         for role in [Role::Root, Role::Hub, Role::Depot] {
@@ -59,6 +59,13 @@ impl Supervisor {
         }
         loop {
             self.await_ready(&mut unready, REMINDER, |_| true).await?;
+            if !unready.is_empty()
+                && let Some(members) = self.members(token).await
+            {
+                for index in unready.extract_if(.., |&mut index| !members.contains(&self.nodes[index].name)) {
+                    tracing::warn!("{} is not in the running fleet, and is not waited for", self.nodes[index].name);
+                }
+            }
             let Some(&last) = unready.last() else { break };
             tracing::info!("up to {} of {} nodes are not ready", unready.len(), self.nodes.len());
             // The others may be waiting only for the roots.
@@ -75,6 +82,17 @@ impl Supervisor {
             tracing::warn!("{CATCHING_UP}; `tiertrack status` names them");
         }
         Ok(())
+    }
+
+    /// The names of the roots, and of the hubs and depots that they have not retired. `None` if no root here says.
+    async fn members(&self, token: &str) -> Option<BTreeSet<String>> {
+        let roots = self.nodes.iter().filter(|node| node.role == Role::Root);
+        let (mut names, urls): (BTreeSet<_>, Vec<_>) = roots.map(|root| (root.name.clone(), root.http.clone())).unzip();
+        let token = token.to_owned();
+        let ask = move || urls.iter().find_map(|url| Client::new(url, &token).get("/api/v1/nodes").ok());
+        let listed = spawn_blocking(ask).await.ok()??;
+        names.extend(listed["nodes"].as_array()?.iter().filter_map(|node| node["name"].as_str().map(String::from)));
+        Some(names)
     }
 
     /// Starts one node that is not running.

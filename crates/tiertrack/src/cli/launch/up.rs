@@ -205,7 +205,7 @@ impl Launch {
         let provision = self.reader.as_ref().map(|reader| reader.provide_token(self.token.clone(), file));
         let (first_try, tries) = provision.unzip();
         self.reader_token = tries;
-        self.supervisor.start_all(OptionFuture::from(first_try).map(drop)).await?;
+        self.supervisor.start_all(&self.token, OptionFuture::from(first_try).map(drop)).await?;
         if let Some(reader) = &mut self.reader {
             // Readings and alarms do not need it.
             let started = reader.start(&self.state.reader_log()).await;

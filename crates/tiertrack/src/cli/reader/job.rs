@@ -150,7 +150,7 @@ impl Job {
 
     async fn spawn(&self) -> io::Result<(File, std::process::Output)> {
         let mut body = tempfile::tempfile()?;
-        let mut command = tokio::process::Command::new(std::env::current_exe()?);
+        let mut command = tokio::process::Command::new(crate::node::own_program());
         command.arg(COMMAND).stdin(Stdio::piped()).stdout(body.try_clone()?).stderr(Stdio::piped()).kill_on_drop(true);
         // A backtrace takes memory, and can hang for lack of it.
         let mut child = command.env_remove("RUST_BACKTRACE").spawn()?;

@@ -1,19 +1,23 @@
 //! Runs the earlier release's depot in this one's place, until a hub has been upgraded.
 //!
 //! A depot speaks only to hubs of its own wire version. So that packages can go out over weeks, ours keeps the program that it
-//! replaces. The folder is converted only once a hub has taken this release's handshake, and from then on that program is not run.
+//! replaces. The folder is converted only once a hub of this release says that it has a root, and from then on that program is not run.
 
 use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 use std::{env, fs, io};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use futures_util::future::select_ok;
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
+use tiertrack_protocol::message::{DepotToHub, Home, HubToDepot, Need};
+use tiertrack_protocol::timing::GIVE_UP;
+use tiertrack_protocol::wire::{Decoder, Encoder};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::link::{Dialer, Remote};
@@ -100,20 +104,24 @@ async fn pass_on_log(log: impl AsyncRead + Unpin, complaint: watch::Sender<Compl
     }
 }
 
-async fn await_upgraded_hub(node: &NodeArgs, hubs: &[Remote], complaints: watch::Receiver<Complaint>) -> Remote {
-    let mut ask_all_at = Instant::now();
+async fn await_upgraded_hub(node: &NodeArgs, hubs: &[Remote], mut complaints: watch::Receiver<Complaint>) -> Remote {
+    let (mut ask_all_at, mut nearest) = (Instant::now(), Vec::new());
     loop {
-        let complaint = complaints.borrow().clone().filter(|(_, at)| at.elapsed() < COMPLAINT_LASTS);
+        let is_new = complaints.has_changed().unwrap_or(false);
+        let complaint = complaints.borrow_and_update().clone().filter(|(_, at)| at.elapsed() < COMPLAINT_LASTS);
         let mut asked = Vec::from_iter(complaint.map(|(hub, _)| hub));
         if ask_all_at <= Instant::now() {
-            // Its home and the two that it stands by at.
-            asked.extend(hubs.iter().take(3).cloned());
+            nearest = nearest_hubs(node, hubs).await;
+            asked.extend(nearest.iter().cloned());
             ask_all_at = Instant::now() + ASK_ALL_EVERY;
+        } else if is_new {
+            // A complaint names one hub only, and one that is gone for good may take every turn.
+            asked.extend(nearest.first().cloned());
         }
         // The earlier program may have renewed the certificate.
         if !asked.is_empty()
             && let Ok(dialer) = node.dialer(Role::Depot)
-            && let Ok((hub, _)) = select_ok(asked.into_iter().map(|hub| Box::pin(handshake(&dialer, hub)))).await
+            && let Ok((hub, _)) = select_ok(asked.into_iter().map(|hub| Box::pin(with_a_root(&dialer, hub)))).await
         {
             return hub;
         }
@@ -121,6 +129,37 @@ async fn await_upgraded_hub(node: &NodeArgs, hubs: &[Remote], complaints: watch:
     }
 }
 
-async fn handshake(dialer: &Dialer, hub: Remote) -> io::Result<Remote> {
-    dialer.dial(Role::Hub, &hub).await.map(|_| hub)
+/// Its home and the two that it stands by at. It may have learned of them since it was set up.
+async fn nearest_hubs(node: &NodeArgs, given: &[Remote]) -> Vec<Remote> {
+    let data = node.data.clone();
+    let homes = spawn_blocking(move || tiertrack_migrate::depot::homes(&data)).await.unwrap_or_default();
+    let others = given.iter().filter(|hub| homes.iter().all(|home| home.name != hub.name)).cloned();
+    let remote = |Home { name, address }: &Home| {
+        let learned = address.clone().map(|address| Remote { name: name.clone(), address });
+        learned.or_else(|| given.iter().find(|hub| hub.name == *name).cloned())
+    };
+    homes.iter().filter_map(remote).chain(others).take(3).collect()
+}
+
+/// Fails unless the hub speaks this release, and has a root. Until one has, the operator may still go back.
+async fn with_a_root(dialer: &Dialer, hub: Remote) -> anyhow::Result<Remote> {
+    let (mut stream, _) = dialer.dial(Role::Hub, &hub).await?;
+    let hello = DepotToHub::Hello { process: 0, serial: 0, rank: 0, need: Need::Standby, has_waiting: false };
+    let (mut decoder, mut bytes) = (Decoder::<HubToDepot>::default(), [0; 1024]);
+    let heartbeat = async {
+        stream.write_all(&Encoder::default().encode(&hello)).await?;
+        stream.flush().await?;
+        loop {
+            let count = stream.read(&mut bytes).await?;
+            ensure!(count > 0, "the hub has hung up");
+            for (message, _) in decoder.decode(&bytes[..count])? {
+                if let HubToDepot::Heartbeat(heartbeat) = message {
+                    return Ok(heartbeat);
+                }
+            }
+        }
+    };
+    let heartbeat = timeout(GIVE_UP.to_std(), heartbeat).await??;
+    ensure!(heartbeat.wall_offset.is_some() && !heartbeat.no_root, "the hub has no root");
+    Ok(hub)
 }

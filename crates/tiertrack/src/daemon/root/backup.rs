@@ -89,7 +89,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         state.accept_epoch("restore".to_owned(), time);
     } else if args.is_upgrade && !is_last {
         eprintln!(
-            "the roots went on after this backup, so answers get 503 until `{}`",
+            "the roots went on after this backup, so unless they have a whole vault, answers get 503 until `{}`",
             tiertrack_root::alarms::STOP_WAITING
         );
     }

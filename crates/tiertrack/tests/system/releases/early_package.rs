@@ -6,7 +6,7 @@ use std::path::Path;
 
 use super::network::{Upgrade, network_samples};
 use super::{HUBS, ROOTS};
-use crate::common::{Network, PROGRAM, until};
+use crate::common::{Network, PROGRAM, free_address, until};
 
 /// Lays out this program as its package does, beside an earlier one, and has the depot's command run it.
 pub fn install(network: &mut Network, depot: &str, earlier: &Path) {
@@ -19,16 +19,16 @@ pub fn install(network: &mut Network, depot: &str, earlier: &Path) {
     network.node_mut(depot).command[0] = program.to_str().unwrap().into();
 }
 
-/// `under_load` has the real programs. This one only notes its arguments and its end, and complains as they do.
+/// `under_load` has the real programs. This one only notes its arguments and its end, and complains as they do, of a hub that is gone.
 #[test]
-fn the_earlier_program_runs_on_an_untouched_folder_until_a_hub_speaks_this_release_and_never_after() {
+fn the_earlier_program_runs_on_an_untouched_folder_until_a_hub_of_this_release_has_a_root_and_never_after() {
     let mut upgrade = Upgrade::of(network_samples().last().unwrap());
     let network = &mut upgrade.network;
     let (script, diary) = (network.path("script"), network.path("diary"));
-    let (hub, note) = (network.node("h1").listen.clone().unwrap(), network.node("d1").data.join("note"));
+    let (hub, note) = (free_address(), network.node("d1").data.join("note"));
     let text = format!(
         "#!/bin/sh\necho \"$1\" >>{0}\ntrap 'echo ended >>{0}; exit' TERM\n\
-         while :; do echo 'WARN cannot reach h1={hub}: Connection refused' >&2; sleep 1; done\n",
+         while :; do echo 'WARN cannot reach gone={hub}: Connection refused' >&2; sleep 1; done\n",
         diary.display()
     );
     fs::write(&script, text).unwrap();
@@ -39,14 +39,19 @@ fn the_earlier_program_runs_on_an_untouched_folder_until_a_hub_speaks_this_relea
     let (before, said) = (fs::read(&note).unwrap(), || fs::read_to_string(&diary).unwrap_or_default());
 
     let log = network.node("d1").log.clone();
-    upgrade.start(&[&ROOTS[..], &["d2", "d3"]].concat());
+    let stays_as_it_was = || {
+        let complaints = || fs::read_to_string(&log).unwrap().matches("WARN cannot reach").count();
+        let earlier = complaints();
+        until("the earlier program has complained for a while", || complaints() > earlier + 6);
+        assert!(said() == "depot\n" && fs::read(&note).unwrap() == before);
+    };
+    upgrade.start(&["d2", "d3"]);
     upgrade.start_unchecked("d1");
-    until("the earlier program has complained for a while", || {
-        fs::read_to_string(&log).unwrap().matches("WARN cannot reach h1").count() > 6
-    });
-    assert!(said() == "depot\n" && fs::read(&note).unwrap() == before);
+    stays_as_it_was();
+    HUBS.into_iter().for_each(|hub| upgrade.start_unchecked(hub));
+    stays_as_it_was();
 
-    upgrade.start(&HUBS);
+    upgrade.start(&ROOTS);
     upgrade.assert_whole("r1");
     HUBS.into_iter().for_each(|hub| upgrade.network.kill(hub));
     upgrade.network.kill("d1");
