@@ -12,8 +12,6 @@ pub struct Columns {
     pub series: Vec<Series>,
     /// The column that names each row's sensor. There is then one `series`, for all.
     pub sensor: Option<usize>,
-    /// The column that has each row's unit.
-    pub unit: Option<usize>,
     /// Those that may tell series apart, so that each has one text throughout a series.
     pub labels: Vec<(usize, Role)>,
     /// Whether each row says which series it is of.
@@ -23,6 +21,8 @@ pub struct Columns {
 pub struct Series {
     pub sensor: String,
     pub column: usize,
+    /// The column that has the unit of each of its values.
+    pub unit: Option<usize>,
     /// The column, for messages.
     pub heading: String,
     pub filter: Filter,
@@ -62,7 +62,8 @@ impl Columns {
                 || is_named_temperature(table, column)
                 || words::is_of_temperature(&filter.texts());
             let measure = measure(table, column, &filter);
-            Ok(Series { sensor: sensor.into(), column, heading, filter, rivals, measure, is_temperature })
+            let unit = column_of_units(table, &roles, column);
+            Ok(Series { sensor: sensor.into(), column, unit, heading, filter, rivals, measure, is_temperature })
         };
         let (series, sensor) = match &options.choice {
             Choice::Sensor(name) => (vec![series(name, None, Filter::all())?], None),
@@ -85,18 +86,15 @@ impl Columns {
                 (vec![series("", Some(value), Filter::all())?], Some(sensor))
             }
         };
-        // In a wide table, the unit of a value stands to its right.
-        let has_units = |column: &usize| roles.get(*column) == Some(&Role::Units);
-        let unit = words::only(series.iter().map(|it| it.column)).and_then(|column| {
-            Some(column + 1).filter(has_units).or_else(|| words::only((0..roles.len()).filter(has_units)))
-        });
         let is_label = |(column, role): &(usize, Role)| {
-            sensor.is_none() && role.may_be_label() && series.iter().all(|it| it.column != *column)
+            // Beside a column of sensors, one such as `depot` may change. One that says what was measured may not.
+            let may_name_a_series = sensor.map_or(role.may_be_label(), |it| it != *column && *role == Role::Name);
+            may_name_a_series && series.iter().all(|it| it.column != *column)
         };
         let labels = roles.iter().copied().enumerate().filter(is_label).collect();
         let is_by_rows = matches!(options.choice, Choice::Rows(_))
             || series.iter().any(|it| table.is_headed(it.column, |it| words::is(it, &["value"])));
-        Ok(Columns { series, sensor, unit, labels, is_by_rows })
+        Ok(Columns { series, sensor, labels, is_by_rows })
     }
 
     pub fn of_values(&self) -> impl Iterator<Item = usize> {
@@ -115,6 +113,14 @@ impl Columns {
         let columns = Vec::from_iter((0..table.width()).filter(|it| !is_used(it) && table.has_numbers(*it)));
         (!columns.is_empty()).then(|| format!("Columns of numbers that are left out: {}.", table.list(&columns)))
     }
+}
+
+/// A value's unit stands to its right, or else in the only column of units, unless that has another measure's.
+fn column_of_units(table: &Table, roles: &[Role], column: usize) -> Option<usize> {
+    let has_units = |column: &usize| roles.get(*column) == Some(&Role::Units);
+    let is_anothers = |&it: &usize| it > 0 && table.has_numbers(it - 1) && roles[it - 1] == Role::Measure;
+    let only = || words::only((0..roles.len()).filter(has_units)).filter(|it| !is_anothers(it));
+    Some(column + 1).filter(has_units).or_else(only)
 }
 
 /// The only column that may have temperatures in a series' rows, and its rivals.

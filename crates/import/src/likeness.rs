@@ -116,7 +116,7 @@ impl Likeness {
             label.filled += 1;
             if label.first.is_empty() {
                 label.first.push_str(text);
-            } else if text != label.first && role == Role::Name {
+            } else if text != label.first && role == Role::Name && columns.sensor.is_none() {
                 let (first, text) = (quoted(&label.first), quoted(text));
                 return Err(row.refusal(format!("{first} and {text} are two series; {CHOOSE}")));
             } else if text != label.first {

@@ -130,7 +130,7 @@ impl<'a> Values<'a> {
             self.absent.add(row.line);
             return if is_absent(cell) { Ok(None) } else { Err(refusal("is not a number")) };
         };
-        let beside = self.context.columns.unit.map(|it| row.cell(it)).filter(|it| !it.is_empty());
+        let beside = series.unit.map(|it| row.cell(it)).filter(|it| !it.is_empty());
         let measure = match number.unit.or_else(|| beside.and_then(words::unit_alone)) {
             Some(unit) => Measure::Stated(unit),
             None if cell.ends_with('%') || beside.is_some_and(words::is_another_unit) => Measure::Other,

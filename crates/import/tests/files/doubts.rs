@@ -265,3 +265,22 @@ fn a_time_that_cannot_be_read_is_quoted_and_never_passed_over() {
     refused("Time;Temp (C)\nSep 30 2026 10:00;4\nOkt 1 2026 10:00;5\n", IN_UTC, &["line 3", "Okt 1"]);
     refused("Time;Temp (C)\nMär 31 2026 10:00;4\nApr 1 2026 10:00;5\n", IN_UTC, &["line 2", "Mär 31"]);
 }
+
+#[test]
+fn a_column_of_units_is_only_its_own_values() {
+    for other in ["1003,hPa", "55.5,%"] {
+        let row = format!("39.2,{other}");
+        let rows = [&*row; 2];
+        assert_eq!(values(table("Temperature,Other,Unit", &rows), "sensor a; zone UTC; unit F"), "4 4");
+        assert_eq!(values(table("Temp (°F),Other,Unit", &rows), "sensor a; zone UTC"), "4 4");
+    }
+    let wide = table("Value,Unit,Value,Unit", &["55.5,%RH,39.2,DEGREE F"; 2]);
+    assert_eq!(values(wide, "column 2=a; column 4=b; zone UTC"), "55.5 55.5 4 4");
+}
+
+#[test]
+fn two_measurements_of_one_named_sensor_may_be_two_series() {
+    let file = table("sensor,measurement,value", &["a,temperature,4.1", "a,humidity,55"]);
+    refused(&file, "zone UTC", &["two series", "--overrule"]);
+    assert_eq!(values(table("sensor,depot,value", &["a,d1,4.1", "a,d2,4.2"]), "zone UTC"), "4.1 4.2");
+}
