@@ -29,6 +29,11 @@ leaks, and a fifth: a drop, and later an add under another name.
 - A sensor that is retired by the very change that adds a depot's column got its depot's new owner. An entry of the history has no row for an unchanged sensor either, so "no row" could not mean "retired".
 - A number that the same change relabels or moves is no longer its sensor's last. It must be tried both ways, since whether it is relabelled depends on what it is given.
 
+## What an outside test found in it
+
+A column `carrier`, with acme in it, had been dropped. An exact copy of `owner` was then taken for `carrier`, since sources were sought only among the columns that were gone. Acme got bolt's past again.
+A column that stays is now a source too, if it agrees no less. And one that was dropped earlier is no suspect if a column that stays agrees better.
+
 ## What no code can tell
 
 A column that is only added, to a sensor that has never been relabelled, may be a new fact or a new owner. It is taken for a fact, and `fleet apply` says so.

@@ -9,7 +9,7 @@
 //!
 //! The rest get no text. A working number then differs from its row, so its sensor is relabelled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
 use indexmap::IndexSet;
@@ -28,9 +28,10 @@ struct NewColumn<'a> {
     name: &'a str,
     label: Label,
     in_file: usize,
-    /// The columns that are gone, and that it may be under another name: those that this change drops, and earlier ones with a text in common.
+    /// The columns that are gone, and that it may be under another name: those that this change drops, and earlier ones with a text in common,
+    /// unless a column that stays agrees with it better.
     forebears: Vec<&'a str>,
-    /// The columns that agree with it most often, among its forebears if it has any.
+    /// The forebears that agree with it most often, and the columns that stay and agree no less. None if it has forebears and no sensor agrees with one.
     sources: Vec<&'a str>,
 }
 
@@ -64,13 +65,19 @@ impl<'a> NewColumn<'a> {
                 }
             }
         }
-        let dropped = before.depots.iter().flat_map(|it| &it.dropped_labels).flat_map(|it| &it.0);
-        let mut forebears = before.columns();
-        forebears.extend(dropped.filter(|it| offered.contains(&*it.1)).map(|it| &*it.0));
-        self.forebears = forebears.into_iter().filter(|it| is_gone(it)).collect();
-        agreeing.retain(|column, _| self.forebears.is_empty() || self.forebears.contains(column));
-        let most = agreeing.values().max().copied();
-        self.sources = agreeing.into_iter().filter(|it| Some(it.1) == most).map(|it| it.0).collect();
+        let agreement = |column: &str| agreeing.get(column).copied().unwrap_or(0);
+        let mut forebears = BTreeSet::from_iter(before.columns().into_iter().filter(|it| is_gone(it)));
+        let kept = BTreeSet::from_iter(agreeing.keys().copied().filter(|it| !is_gone(it)));
+        let most = |columns: &BTreeSet<&str>| columns.iter().map(|it| agreement(it)).max();
+        let of_kept = most(&kept).unwrap_or(0);
+        let earlier = before.depots.iter().flat_map(|it| &it.dropped_labels).flat_map(|it| &it.0);
+        let earlier = earlier.filter(|it| offered.contains(&*it.1)).map(|it| &*it.0);
+        forebears.extend(earlier.filter(|it| is_gone(it) && agreement(it) >= of_kept));
+        let least = most(&forebears).unwrap_or(of_kept);
+        let of_forebears = forebears.iter().filter(|it| agreement(it) == least);
+        let all = of_forebears.chain(kept.iter().filter(|it| agreement(it) == of_kept && of_kept >= least));
+        self.sources = all.copied().filter(|_| least > 0).collect();
+        self.forebears = forebears.into_iter().collect();
     }
 
     fn is_copied_from(&self, had: &[(&str, &str)], offer: &str) -> bool {

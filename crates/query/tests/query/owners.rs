@@ -193,3 +193,28 @@ fn the_audit_log_has_the_owner_that_a_sensor_loses_as_its_column_goes() {
         assert_eq!(lost, ["bolt"]);
     }
 }
+
+/// Acme has carried every sensor's goods, and `unit` has passed to it from bolt.
+#[test]
+fn a_copy_of_the_column_of_owners_is_not_taken_for_another_that_has_the_same_names() {
+    let with = |columns: &[(&str, [&str; 2])]| {
+        let mut fleet = fleet(&["d0 h1 north"], &["unit d0 k x", "other d0 k x"]);
+        for (name, texts) in columns {
+            fleet.sensor_labels.push((*name).into());
+            fleet.sensors.iter_mut().zip(texts).for_each(|(row, text)| row.labels.push((*text).into()));
+        }
+        fleet
+    };
+    let (carrier, owners) = (("carrier", ["acme"; 2]), ["acme", "cole"]);
+    for is_dropped_first in [true, false] {
+        let mut catalog = Catalog::found(&with(&[("owner", ["bolt", "cole"]), carrier]), &Queries::new()).unwrap();
+        catalog.apply(&with(&[("owner", owners), carrier]), 0).unwrap();
+        if is_dropped_first {
+            catalog.apply(&with(&[("owner", owners)]), 0).unwrap();
+        }
+        catalog.apply(&with(&[("owner", owners), ("customer", owners)]), 0).unwrap();
+        let customer = |no| catalog.labels(0, no).find(|it| it.0 == "customer").unwrap().1;
+        assert_eq!([0, 2].map(customer), ["", "acme"]);
+        assert!(customer(1) == "cole" || !is_dropped_first);
+    }
+}
