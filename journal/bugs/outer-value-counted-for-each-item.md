@@ -6,7 +6,9 @@
 
 **Cause.** Every rule was run for every item, those with `../` too, and only for items.
 
-**Fix.** Such a value is read once for each name that it gets, by the message's own time if it has one. What no item has read is read afterwards.
+**Fix.** Such a value is read once for each name that it gets, by the message's own time if it has one. It is read too if the list is empty.
+
+An outside test of the first fix found three faults in it. The value lost its frame beside samples, and so counted at each hearing. It was read though every item was passed over. And it took the first item's time, which is old where a message repeats its last samples. It now takes the newest.
 
 **Test.** `a_value_from_around_the_items_counts_once_however_many_there_are`.
 

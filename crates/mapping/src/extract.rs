@@ -184,7 +184,11 @@ impl Mapping {
         let mut items = Vec::with_capacity(outermost.len());
         outermost.into_iter().for_each(|item| self.unfold(item, &mut items));
         items.iter().try_for_each(|&item| reader.read_item(item))?;
-        if self.each.is_some() {
+        // A message with no list is of another kind, unless it has what the mapping asks of each.
+        if self.each.is_some()
+            && items.is_empty()
+            && (list.is_some() || self.only_with.as_ref().is_none_or(Path::is_outer))
+        {
             reader.read_around_items(Scope { item: &Value::Null, ..whole })?;
         }
         if reader.found.readings.is_empty() && !reader.has_overlooked {
@@ -253,8 +257,8 @@ struct Reader<'a> {
     seen: Seen,
     /// The values that were meant as readings.
     read: HashSet<*const Value>,
-    /// Each value from around the items, with a name that it has been read under. No other item reads it so again.
-    shared: HashSet<(*const Value, String)>,
+    /// Each value from around the items, with a name that it has been read under, and its place among the readings. No other item reads it so again.
+    shared: HashMap<(*const Value, String), Option<usize>>,
     numbers: Values,
     values: usize,
     /// Of the item that is being read.
@@ -313,7 +317,7 @@ impl Reader<'_> {
         Ok(())
     }
 
-    /// Reads the values from around the items that no item has, as when the list is empty. `around` has no item.
+    /// Reads the values from around a list that is empty. `around` has no item.
     fn read_around_items(&mut self, around: Scope) -> Result<(), Unusable> {
         let mapping = self.mapping;
         let lacks = |path: &Path| path.is_outer() && path.get(around).is_none();
@@ -372,29 +376,48 @@ impl Reader<'_> {
                     return Err(Unusable::TooLarge);
                 }
                 let name = rule.sensor.fill(key, captures, scope);
-                let mut time = time;
-                if self.mapping.each.is_some() && rule.path.is_outer() && scope.stored.is_none() {
-                    match &name {
-                        Ok(name) if !self.shared.insert((value, name.clone())) => continue,
-                        // Its name is an item's.
-                        Err(_) if scope.item.is_null() => continue,
-                        _ => time = self.time_around(scope).unwrap_or(time),
-                    }
-                }
                 let is_taken = |name: &String| has_rivals && rule.path.is_wildcard() && !taken.insert(name.clone());
-                if !name.as_ref().is_ok_and(is_taken) {
-                    self.take(
-                        rule,
-                        name,
-                        (key, value),
-                        time,
-                        scope,
-                        not_values.iter().any(|&it| std::ptr::eq(it, value)),
-                    );
+                if name.as_ref().is_ok_and(is_taken) {
+                    continue;
+                }
+                let has_other_use = not_values.iter().any(|&it| std::ptr::eq(it, value));
+                if self.mapping.each.is_some() && rule.path.is_outer() && scope.stored.is_none() {
+                    self.take_shared(rule, name, (key, value), time, scope, has_other_use);
+                } else {
+                    self.take(rule, name, (key, value), time, scope, has_other_use);
                 }
             }
         }
         Ok(())
+    }
+
+    /// Takes a value from around the items once for each name. It has the message's time and frame, or else its newest item's time.
+    fn take_shared(
+        &mut self,
+        rule: &ValueRule,
+        name: Result<String, BadReading>,
+        field: (&str, &Value),
+        time: Dating,
+        scope: Scope,
+        has_other_use: bool,
+    ) {
+        let (around, key) = (self.time_around(scope), name.clone().map(|name| (std::ptr::from_ref(field.1), name)));
+        match key.as_ref().map(|key| self.shared.get(key)) {
+            // Its name is an item's.
+            Err(_) if scope.item.is_null() => {}
+            Ok(Some(&place)) => {
+                if let (Some(Ok(first)), None) = (place.map(|it| &mut self.found.readings[it]), around) {
+                    first.time = first.time.max(time.unwrap_or(None));
+                }
+            }
+            _ => {
+                let (of_item, place) = (self.frame, self.found.readings.len());
+                self.frame = around.and(self.mapping.codec.as_ref()).map_or(of_item, |codec| codec.frame(scope));
+                self.take(rule, name, field, around.unwrap_or(time), scope, has_other_use);
+                self.frame = of_item;
+                self.shared.extend(key.ok().map(|key| (key, (place < self.found.readings.len()).then_some(place))));
+            }
+        }
     }
 
     fn take(

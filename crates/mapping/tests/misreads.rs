@@ -98,9 +98,9 @@ fn samples_with_times_of_their_own_are_not_hearings_of_their_frame() {
     let codec = "codec = { port = '../port', bytes = '../data', decoded = '../samples', count = '../count' }";
     let message =
         format!(r#"{{"port": 1, "count": 7, "data": "AQ", "t": {NOON}, "samples": [{{"v": 4, "t": {NOON}}}]}}"#);
-    for (time, is_heard) in [("t", false), ("../t", true)] {
+    for (time, path, is_heard) in [("'t'", "v", false), ("'../t'", "v", true), ("['t', '../t']", "../port", true)] {
         let table = format!(
-            "[m]\nwebhook = true\neach = 'samples'\ntime = '{time}'\n{codec}\nvalues = [{{ path = 'v', sensor = 's' }}]"
+            "[m]\nwebhook = true\neach = 'samples'\ntime = {time}\n{codec}\nvalues = [{{ path = '{path}', sensor = 's' }}]"
         );
         let mappings = Mappings::load([&*parse_file(&table, &|_| true).unwrap()[0].text]).0;
         let site = Site { is_sensor: &|_, _| true, has_sensor_starting: &|_| true, now: 0 };
@@ -114,4 +114,13 @@ fn a_wildcard_does_not_stand_in_for_a_named_probe_that_is_null() {
     let table = "values = [{ path = 'probe', sensor = 'unit/temperature' }, { path = '*', sensor = 'unit/{key}' }]";
     assert_eq!(read_at(|name| name == "unit/temperature", table, r#"{"probe": null, "temperature": 19}"#), []);
     assert_eq!(read(table, r#"{"temperature": 19}"#), [Ok((None, 19.0))]);
+}
+
+#[test]
+fn a_value_from_around_the_items_goes_with_the_newest_and_is_passed_over_with_them() {
+    let table = |more: &str| format!("{more}\neach = 'samples'\nvalues = [{{ path = '../door', sensor = 'door' }}]");
+    let ring = format!(r#"{{"door": 1, "samples": [{{"t": {}}}, {{"t": {NOON}}}, {{"t": {}}}]}}"#, NOON - 2, NOON - 1);
+    assert_eq!(read(&table("time = 't'"), &ring), [Ok((Some(NOON), 1.0))]);
+    assert_eq!(read(&table("unless = { test = true }"), r#"{"door": 1, "samples": [{"test": true}]}"#), []);
+    assert_eq!(read(&table("only_with = 'v'"), r#"{"door": 1}"#), []);
 }
