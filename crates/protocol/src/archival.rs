@@ -18,6 +18,8 @@ pub type SensorKeys = Option<Vec<Option<SensorNo>>>;
 pub struct Legend {
     /// After a break, nothing is known from before the first of them.
     pub fleets: Fleets,
+    /// Nor do they speak for log times up to this one. See [`Facts::forgotten_to`].
+    pub forgotten_to: Time,
     /// The log times at which readings may have been destroyed before they counted.
     pub destroyed: Ranges,
     pub keys: SensorKeys,
@@ -30,7 +32,7 @@ impl Legend {
         let after = missed.map_or(to, |missed| missed.0.min(to));
         let lost = facts.lost.iter().map(|lost| (lost.0.saturating_sub(1), lost.1));
         let destroyed = Ranges::from_iter(lost.chain(facts.resets.clone())).within(&Ranges::of(after, Time::MAX));
-        Legend { fleets: fleets.between(after, Time::MAX), destroyed, keys }
+        Legend { fleets: fleets.between(after, Time::MAX), forgotten_to: facts.forgotten_to(), destroyed, keys }
     }
 
     /// The same from the facts alone, where the catalog has so many sensors.

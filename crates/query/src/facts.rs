@@ -113,6 +113,11 @@ impl Facts {
         self.boot_ends.drain(..self.boot_ends.len().saturating_sub(MOST_BOOTS));
     }
 
+    /// What was in force up to this log time may have been forgotten. It is -1 if nothing has.
+    pub fn forgotten_to(&self) -> Time {
+        self.heard.first().filter(|_| self.heard.len() >= MOST_HEARD).map_or(-1, |it| it.0 - 1)
+    }
+
     pub fn last_heard(&self) -> Option<Heard> {
         self.heard.last().map(|it| it.1)
     }

@@ -129,7 +129,9 @@ impl Source {
     /// The legend speaks only for later log times than this.
     pub fn legend_after(&self) -> Time {
         let first = self.legend.as_ref().and_then(|legend| legend.fleets.0.first());
-        self.cursor.broke_at.map_or(-1, |at| first.map_or(at, |first| at.min(first.0.saturating_sub(1))))
+        let broken_to =
+            self.cursor.broke_at.map_or(-1, |at| first.map_or(at, |first| at.min(first.0.saturating_sub(1))));
+        broken_to.max(self.legend.as_ref().map_or(-1, |legend| legend.forgotten_to))
     }
 }
 
@@ -266,4 +268,18 @@ impl Progress {
         };
         (self.to_mend, self.step, self.lacks_since) = (self.to_mend.without(&times), Step::Idle, None);
     }
+}
+
+#[test]
+fn a_legend_does_not_speak_for_the_changes_that_its_log_has_forgotten() {
+    use tiertrack_query::{Facts, Heard, Record};
+    let legend_after = |changes: Version| {
+        let mut facts = Facts::default();
+        for fleet in 1..=changes {
+            facts.apply(10 * Time::from(fleet), &Record::Heard(Heard { version: fleet, fleet, ..Heard::default() }));
+        }
+        let legend = Some(Legend::of_copy(&facts, Cursor::START.archival, 0));
+        Source { legend, ..Source::new(0, Cursor::START, -1, Arc::default(), Mono::ZERO) }.legend_after()
+    };
+    assert_eq!([200, 270].map(legend_after), [-1, 149]);
 }

@@ -9,10 +9,10 @@ use tiertrack_protocol::message::{HubToDepot, Wanted};
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::validate::Fault;
 use tiertrack_query::{MAX_BATCH, Mark, Stretch, Time};
-use tiertrack_records::proof::part_at_time;
 use tiertrack_series::{PIECE_RECORDS, Piece, Ranges};
 use tiertrack_store::{Query, RequestId, Trace};
 
+use super::legends::batches_to;
 use super::progress::{Asking, Next, Step};
 use crate::Hub;
 use crate::copy::Fetch;
@@ -145,11 +145,9 @@ impl Hub {
     }
 
     /// They are an unbroken run of the log, which may go on past these times.
-    fn piece_of(&mut self, name: &str, (after, to): Times, mut stretches: Vec<Stretch>) -> Piece {
-        stretches.iter_mut().for_each(|stretch| part_at_time(stretch, to));
+    fn piece_of(&mut self, name: &str, (after, to): Times, stretches: Vec<Stretch>) -> Piece {
         let parent = stretches.first().map(|stretch| stretch.parent);
-        let batches =
-            Vec::from_iter(stretches.into_iter().flat_map(|it| it.batches).take_while(|it| it.logged_at <= to));
+        let batches = batches_to(stretches, to);
         let parent = parent.filter(|_| !batches.is_empty()).or_else(|| self.progress(name)?.mark_at(after));
         let marks = parent.map(|parent| (parent, batches.iter().fold(parent, Mark::after)));
         Piece { after, to, marks, batches, ..Piece::default() }
