@@ -76,6 +76,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Import obeys or refuses](import-obeys-or-refuses.md)
 - [What a note answers](what-a-note-answers.md)
 - [Serving the archive to customers](reader.md)
+- [What a record lacks](what-a-record-lacks.md)
 - [Which series a sensor is](which-series-a-sensor-is.md)
 - [The log](depot-log.md)
 - [A log with damaged or trimmed readings](damaged-logs.md)

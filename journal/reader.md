@@ -38,7 +38,7 @@ The plan is to feed reports from the scanner that `ask` uses, which decodes each
 ## Late readings
 
 The outside check found the reader calling a period whole while late readings of it had counted and were not archived. Three ways in are closed: a depot that cannot be asked, an archive with no fleet yet, and a root that fails during a request.
-[The rest is open](../docs/known-issues/wrong/the-reader-can-leave-out-late-readings-in-silence.md), as it is for the commands.
+The rest was open in 0.6.0, and [the plan below has since been built](what-a-record-lacks.md), with changes.
 
 | Option | Why not |
 |---|---|

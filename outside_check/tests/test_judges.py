@@ -1,7 +1,7 @@
 """The judges accept the record of a real run, and reject it once it has been doctored to break any one promise.
 
 `honest.jsonl.xz` is 200 s of every fault, less its folder's name, its tokens and its certificates. It keeps only every
-few of the screen's replies, and none of the reader's that break `reader_late`, which is a known issue. If the fleet or
+few of the screen's replies, and none of the reader's that broke `reader_late`, as 0.6.0 did. If the fleet or
 the record's shape changes, make another.
 """
 

@@ -2,6 +2,7 @@
 //! What was lost of a late upload is newer than all that its sensor had logged before.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -83,6 +84,15 @@ impl Selection {
 
     /// The same as a scan finds for this sensor alone, by depot.
     pub async fn shortfalls(&self, sensor: &str) -> Result<BTreeMap<Arc<str>, Shortfall>> {
+        self.shortfalls_of_stays(sensor, |_, _| true).await
+    }
+
+    /// The same, for only the stays that are meant. Each is a depot and its times there. A depot that has none is left out.
+    pub async fn shortfalls_of_stays(
+        &self,
+        sensor: &str,
+        is_meant: impl Fn(&str, Range<i64>) -> bool,
+    ) -> Result<BTreeMap<Arc<str>, Shortfall>> {
         let (stays, period) = (self.stays(sensor), Ranges::of(self.period.start - 1, self.period.end - 1));
         let mut found = BTreeMap::new();
         for (name, coverage) in self.coverage_of(sensor) {
@@ -91,7 +101,14 @@ impl Selection {
             let date = self.leads.date_of(&depot, known_to);
             let closed = self.closed_to(sensor, name, date.unwrap_or(known_to)).await?;
             let own = stays.iter().filter(|stay| stay.depot == depot);
-            let due = Ranges::from_iter(own.map(|stay| (stay.came - 1, stay.ended.unwrap_or(closed).min(closed))));
+            let (own, others): (Vec<_>, Vec<_>) =
+                own.partition(|it| is_meant(name, it.came..it.ended.unwrap_or(i64::MAX)));
+            if own.is_empty() && !(others.is_empty() && is_meant(name, i64::MIN..i64::MAX)) {
+                continue;
+            }
+            let due = Ranges::from_iter(
+                own.into_iter().map(|stay| (stay.came - 1, stay.ended.unwrap_or(closed).min(closed))),
+            );
             found.insert(name.into(), Shortfall::new(coverage, &due.within(&period), known_to, date));
         }
         Ok(found)
@@ -142,9 +159,18 @@ impl Selection {
 
     /// The time after which a sensor's readings may not be archived yet. That is before [`Doubts::reach`] if a log is ahead.
     pub fn date_of_reach(&self, sensor: &str, doubts: &Doubts) -> i64 {
-        let open = self.stays(sensor).into_iter().filter(|stay| stay.ended.is_none_or(|ended| ended == i64::MAX));
+        self.dates_ahead(sensor, |ended| ended.is_none_or(|ended| ended == i64::MAX)).fold(doubts.reach, i64::min)
+    }
+
+    /// Whether a depot that the sensor has left may not know that, and is archived past the period only since its log is ahead.
+    pub fn may_lack_former_stay(&self, sensor: &str) -> bool {
+        self.dates_ahead(sensor, |ended| ended == Some(i64::MAX)).any(|date| date < self.period.end - 1)
+    }
+
+    /// For the stays with such an end whose logs are ahead, the true times that they are archived to.
+    fn dates_ahead(&self, sensor: &str, has_end: fn(Option<i64>) -> bool) -> impl Iterator<Item = i64> {
         let date = |it: Stay| Some(self.leads.date_of(&it.depot, *self.archived_to.get(&it.depot)?)?.max(it.came));
-        open.filter_map(date).fold(doubts.reach, i64::min)
+        self.stays(sensor).into_iter().filter(move |stay| has_end(stay.ended)).filter_map(date)
     }
 
     /// The recorded ones, and if those do not explain where the sensor is or has read, those that its readings show too.

@@ -41,6 +41,7 @@ mod merge;
 mod names;
 mod object;
 mod omissions;
+mod reach;
 mod read;
 mod readings;
 mod replies;

@@ -91,6 +91,10 @@ impl Archive {
 }
 
 impl StoredVersions {
+    pub fn newest(&self) -> Option<Version> {
+        self.0.last().map(|it| it.1)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -130,12 +130,9 @@ fn add_findings(all: &mut Findings, of_scan: Findings, period: &Range<Time>, fou
         };
     }
     of_scan.sensors.into_iter().for_each(|(depot, own)| all.sensors.entry(depot).or_default().extend(own));
-    // Later scans are of fewer sensors, over wider margins.
-    if all.long_waits.is_empty() {
-        let within = |wait: Range<Time>| wait.start.max(period.start - 1)..wait.end.min(period.end);
-        let waits = of_scan.long_waits.into_iter().map(|(sensor, wait)| (sensor, within(wait)));
-        all.long_waits.extend(waits.filter(|it| !it.1.is_empty()));
-    }
+    // The first scan had the least of the archive.
+    of_scan.read_to.into_iter().for_each(|(depot, time)| _ = all.read_to.entry(depot).or_insert(time));
+    all.fleet = of_scan.fleet;
     all.readings = all.readings.max(of_scan.readings);
     all.is_migrated |= of_scan.is_migrated;
     for (depot, times) in of_scan.unlabelled {

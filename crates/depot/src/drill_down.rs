@@ -71,7 +71,7 @@ impl DrillDown {
                 let is_own = own_numbers(numbering, &task.only);
                 working.filter(|it| is_own(it.0)).filter_map(|(no, _)| last_of(no)).collect()
             }
-            Question::Pending(..) => return Ok(None),
+            Question::Pending(..) | Question::Unarchived { .. } => return Ok(None),
             Question::Rejections => return Ok(Some(DepotToHub::Rejections { id: task.id, rejections: rejections() })),
             Question::History { .. } if task.read_piece(log, numbering)? => {
                 task.stretches.iter().flat_map(Stretches::samples).collect()

@@ -6,9 +6,12 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use tiertrack_protocol::unarchived::Tail;
 use tiertrack_protocol::warrant::Mandate;
 use tiertrack_query::{DepotId, Fold, Key, Measure, Predicate, Span, Time};
+use tiertrack_store::{RequestId, Trace};
 
+use super::archive::TailSearch;
 use super::cohort::member::Member;
 use super::{ArchiveRequest, Hub, Recorded};
 use tiertrack_protocol::Cursor;
@@ -30,6 +33,7 @@ pub(super) struct PendingInquiry {
     awaited: BTreeSet<DepotId>,
     responses: Responses,
     history: Option<History>,
+    search: Option<TailSearch>,
 }
 
 struct History {
@@ -57,10 +61,10 @@ impl History {
             _ if has_depot_answered && !depot_lacks_some && !self.may_have_moved => false,
             None => depot_lacks_some || was_archive_asked,
             Some(Recorded { lacks_some: true, .. }) => true,
-            Some(it) if !has_depot_answered => it.reach < last,
+            Some(it) if !has_depot_answered => it.date < last,
             // The archive has not seen it come here, so it cannot tell when the earlier depot's part ends.
             Some(it) if !it.depots.is_empty() && it.depots.iter().all(|it| Some(it) != self.name.as_ref()) => {
-                it.reach < last
+                it.date < last
             }
             Some(it) if depot_lacks_some => it.reach < self.left_to_archive.max(period.start).min(last),
             // Only an earlier depot's part is in question.
@@ -97,7 +101,8 @@ impl Hub {
             }
         });
         let (awaited, responses) = Default::default();
-        let mut inquiry = PendingInquiry { id, question, opened: self.clock, awaited, responses, history };
+        let mut inquiry =
+            PendingInquiry { id, question, opened: self.clock, awaited, responses, history, search: None };
         let (mut asked, mut extremes) = (Vec::new(), Vec::new());
         for depot in depots {
             let Some((conn, member)) = self.reporting_link(depot).zip(self.members.get(&depot)) else {
@@ -123,6 +128,24 @@ impl Hub {
             self.send(conn, &HubToDepot::Ask { id, question, only: share.only.clone(), mandate: mandate.clone() });
         }
         self.inquiries.push(inquiry);
+    }
+
+    pub(super) fn open_copy_inquiry(&mut self, id: u64, question: Question, tails: Vec<Tail>) {
+        let Question::Unarchived { from, to, most } = question else { return };
+        let ((awaited, responses, history), search) =
+            (Default::default(), Some(TailSearch::new((from, to), most, tails)));
+        self.inquiries.push(PendingInquiry { id, question, opened: self.clock, awaited, responses, history, search });
+    }
+
+    /// `None` if the copy's disk has failed.
+    pub(super) fn hear_tail(&mut self, id: RequestId, trace: Option<&Trace>) {
+        self.inquiries.iter_mut().filter_map(|it| it.search.as_mut()).for_each(|search| search.hear(id, trace));
+    }
+
+    fn ask_copy(&mut self) {
+        let mut inquiries = std::mem::take(&mut self.inquiries);
+        inquiries.iter_mut().filter_map(|it| it.search.as_mut()).for_each(|search| self.search_tails(search));
+        self.inquiries = inquiries;
     }
 
     pub(super) fn hear_response(&mut self, depot: DepotId, id: u64, samples: Vec<Sample>, truncated: bool) {
@@ -186,9 +209,11 @@ impl Hub {
         let clock = self.clock;
         self.inquiries.retain(|inquiry| clock - inquiry.opened <= INQUIRY_TIMEOUT);
         self.ask_archive();
+        self.ask_copy();
         let is_over = |inquiry: &PendingInquiry| match &inquiry.history {
             Some(history) if inquiry.awaited.is_empty() && !history.is_awaiting_archive => true,
             Some(_) => clock - inquiry.opened >= HISTORY_TIMEOUT,
+            None if let Some(search) = &inquiry.search => search.is_done() || clock - inquiry.opened >= HISTORY_TIMEOUT,
             None if inquiry.awaited.is_empty() => true,
             None if matches!(inquiry.question, Question::Pending(..)) => clock - inquiry.opened >= HISTORY_TIMEOUT,
             None => clock - inquiry.opened >= UNITS_TIMEOUT,
@@ -196,7 +221,8 @@ impl Hub {
         if let Some(index) = self.inquiries.iter().position(is_over)
             && self.has_spare_budget()
         {
-            let PendingInquiry { id, awaited, mut responses, history, .. } = self.inquiries.remove(index);
+            let PendingInquiry { id, awaited, responses, history, search, .. } = self.inquiries.remove(index);
+            let mut responses = search.map_or(responses, TailSearch::responses);
             if let Some(history) = history {
                 responses.samples.extend(history.stretches.samples().map(|sample| (history.depot, sample)));
                 let has_answered = awaited.is_empty() && responses.missing.is_empty();

@@ -431,6 +431,7 @@ impl Hub {
             RootToHub::WantValues(want) => self.hear_values_wanted(want),
             RootToHub::Enrolled(replies) => self.enrolment.hear_replies(replies),
             RootToHub::FactsTaken => self.enrolment.facts_taken(),
+            RootToHub::AskCopy { id, question, tails } => self.open_copy_inquiry(id, question, tails),
             RootToHub::Drain(drain) => self.drain(*drain),
             RootToHub::Moves(fleet, moves) => self.store_moves(fleet, moves),
             RootToHub::Relayed(delivery) => self.relay_down(*delivery),

@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 use crate::Selector;
 use crate::pending::{Chosen, PendingAction, PendingList};
 use crate::rejections::Rejections;
+use crate::unarchived::{DepotRead, Unarchived};
 
 /// The most samples in any answer.
 pub const MOST_SAMPLES: u16 = 500;
@@ -49,6 +50,14 @@ pub enum Inquiry {
         action: PendingAction,
         chosen: Chosen<String>,
     },
+    /// Which readings of a period have counted, beyond what has been read of the archive?
+    Unarchived {
+        from: Time,
+        to: Time,
+        depots: Vec<DepotRead>,
+        /// The furthest log time that any depot has been read to.
+        furthest: Time,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -79,9 +88,16 @@ pub enum Question {
     Rejections,
     Latest,
     Pending(PendingAction, Chosen),
+    /// Hubs answer this from their copies. A depot's readings are told apart by sensor if there are at most `most` sensors.
+    Unarchived {
+        from: Time,
+        to: Time,
+        most: u16,
+    },
 }
 
 /// A sensor's last reading, or the range of its readings over a stretch that starts at `time`. In thousandths.
+/// For [`Question::Unarchived`], the range is that of the readings' times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sample {
     pub sensor: SensorNo,
@@ -152,6 +168,7 @@ impl Question {
             Question::History { points, .. } => points,
             Question::Rejections | Question::Pending(..) => 0,
             Question::Latest => MOST_SAMPLES,
+            Question::Unarchived { .. } => return false,
         };
         let (most, found) = (most.min(MOST_SAMPLES).into(), samples.len());
         samples.truncate(most);
@@ -166,6 +183,7 @@ pub enum InquiryResult {
     /// `None` if the depot could not be reached within the traffic limit.
     Rejections(Option<Box<Rejections>>),
     Pending(Option<Box<PendingList>>),
+    Unarchived(Unarchived),
 }
 
 /// The sensors in a row, as their depots see them now. The row itself may be up to a beat older, and approximate.

@@ -49,6 +49,7 @@ pub mod time;
 pub mod timing;
 pub mod tuning;
 pub mod twins;
+pub mod unarchived;
 pub mod unread;
 pub mod validate;
 pub mod warrant;

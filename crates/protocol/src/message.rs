@@ -647,6 +647,12 @@ pub enum RootToHub {
     WantProof(usize),
     /// For the configs that the hub holds in case these depots have to come.
     AmendStandbys(Vec<(String, ConfigAmendment)>),
+    /// For [`Question::Unarchived`]. Answered with [`HubToRoot::Tell`].
+    AskCopy {
+        id: u64,
+        question: Question,
+        tails: Vec<crate::unarchived::Tail>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -139,6 +139,12 @@ pub enum LinkEvent {
     Outsider(Box<crate::state::restore::Proof>),
     /// A hub of this name has dialled, and is not in the fleet.
     TurnedAway(String),
+    /// As [`LinkEvent::Ask`], of the hub's copy.
+    AskCopy {
+        id: u64,
+        question: Question,
+        tails: Vec<tiertrack_protocol::unarchived::Tail>,
+    },
 }
 
 impl Command {

@@ -154,6 +154,18 @@ fn unsimulated() -> [Sent; 4] {
                 share: share.clone(),
                 mandate: mandate.clone(),
             },
+            RootToHub::AskCopy {
+                id,
+                question: Question::Unarchived { from: 30, to: 31, most: 32 },
+                tails: vec![tiertrack_protocol::unarchived::Tail {
+                    depot: 22,
+                    name: "d1".into(),
+                    end: tiertrack_query::Mark { count: 33, boot: 34 },
+                    after: 35,
+                    to: 36,
+                    sensors: vec![(0, 37)],
+                }],
+            },
             RootToHub::Readdressed(vec![23], home.clone()),
             RootToHub::Signposts(vec![(home, vec!["d1".into()])]),
             RootToHub::Moves(24, moves.into()),

@@ -6,7 +6,6 @@
 
 mod plan;
 mod tracks;
-mod waits;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
@@ -14,12 +13,11 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tiertrack_query::Time;
+use tiertrack_query::{Time, Version};
 use tiertrack_series::Point;
 
 use self::plan::{Job, Planner};
 use self::tracks::Track;
-use self::waits::Waits;
 use crate::names::MOVES;
 use crate::stays::{Arrivals, ENDS, Ends};
 use crate::{Archive, Error, Life, Result, Shortfall, StoredVersions, Subject, Unlabelled};
@@ -27,8 +25,6 @@ use crate::{Archive, Error, Life, Result, Shortfall, StoredVersions, Subject, Un
 /// Readings that are given out at once, for each core.
 const WAVE: usize = 150_000;
 const DEPOTS_AHEAD: usize = 16;
-/// Beyond twice its sensor's period.
-const LONG_WAIT: Time = 60_000;
 
 pub struct Scanner {
     archive: Archive,
@@ -69,8 +65,10 @@ pub struct Findings {
     /// Sensors that the fleet's history lacks. Their labels are empty.
     pub undescribed: BTreeSet<Arc<str>>,
     pub unlabelled: Unlabelled,
-    /// Each sensor's longest wait between readings, if that is far over its period. The longest come first.
-    pub long_waits: Vec<(Arc<str>, Range<Time>)>,
+    /// By depot, the log time up to which the scan had its log.
+    pub read_to: BTreeMap<Arc<str>, Time>,
+    /// The newest version of the fleet that it knew.
+    pub fleet: Option<Version>,
 }
 
 impl Archive {
@@ -120,7 +118,6 @@ impl Scanner {
     ) -> std::result::Result<Findings, E> {
         let (planner, depots) = Planner::new(self, period.clone(), &need).await?;
         let (cores, mut readings) = (std::thread::available_parallelism().map_or(1, usize::from), 0);
-        let mut waits = Waits::within(period.clone());
         {
             let count = depots.len() as f64;
             let plans = stream::iter(depots).map(|depot| planner.plan(depot)).buffered(DEPOTS_AHEAD);
@@ -151,7 +148,6 @@ impl Scanner {
                     track.take(runs, place.horizon, &period, &mut wave);
                     tracks.extend((place.horizon < Time::MAX).then(|| (place.life.name.clone(), track)));
                 }
-                wave[earlier..].iter().for_each(|it| waits.add(it));
                 size += wave[earlier..].iter().map(|it: &Stretch| it.points.len()).sum::<usize>();
                 if size >= WAVE * cores || wave.len() >= WAVE {
                     readings += std::mem::take(&mut size);
@@ -161,22 +157,6 @@ impl Scanner {
             readings += size;
             visit(wave, 1.0)?;
         }
-        let findings = planner.findings();
-        Ok(Findings { readings: readings as u64, long_waits: self.long_waits(waits, &findings), ..findings })
-    }
-
-    fn long_waits(&self, waits: Waits, findings: &Findings) -> Vec<(Arc<str>, Range<Time>)> {
-        let mut reaches = BTreeMap::new();
-        for (depot, sensors) in &findings.sensors {
-            let known_to = findings.depots.get(depot).map_or(Time::MAX, |it| it.known_to);
-            sensors.iter().for_each(|it| {
-                _ = reaches.entry(it.clone()).and_modify(|to| *to = known_to.max(*to)).or_insert(known_to)
-            });
-        }
-        let period = |sensor: &str| self.lives.get(sensor).and_then(|life| life.subjects.last()?.period).unwrap_or(0);
-        let is_long = |(sensor, wait): &(Arc<str>, Range<Time>)| wait.end - wait.start > 2 * period(sensor) + LONG_WAIT;
-        let mut long = Vec::from_iter(waits.longest(reaches).into_iter().filter(is_long));
-        long.sort_by_key(|(_, wait)| wait.start - wait.end);
-        long
+        Ok(Findings { readings: readings as u64, fleet: self.versions.newest(), ..planner.findings() })
     }
 }

@@ -143,6 +143,7 @@ impl<'a> Planner<'a> {
         let due = self.due(&segment, &stays, date.unwrap_or(known_to));
         let shortfall = Shortfall::new(&coverage, &due, known_to, date);
         let name = sections.first().map_or(name, |section| section.depot.clone());
+        self.findings.borrow_mut().read_to.insert(name.clone(), known_to);
         self.findings.borrow_mut().depots.insert(name, shortfall);
 
         let jobs = self.jobs(sections).filter(|job| job.source.block.first < self.period.end);

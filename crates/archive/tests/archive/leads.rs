@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::SystemTime;
 
-use tiertrack_archive::{Archive, Compactor, Dated, Error, Need, Ranges, Shortfall, Upload, Wanted};
+use tiertrack_archive::{Archive, Arrival, Compactor, Dated, Error, Moves, Need, Ranges, Shortfall, Upload, Wanted};
 
 use crate::{HOUR, START, in_folder, upload};
 
@@ -81,5 +81,22 @@ async fn so_is_an_object_that_is_missing() {
             assert!(shortfall(&archive, whole).await.missing.is_empty());
         }
         Compactor::new(archive.clone(), "h1").run(SystemTime::now()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn nor_does_it_vouch_for_a_stay_that_its_depot_has_not_released() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    store(&archive, ahead(0..2)).await;
+    archive.store("h2", vec![upload("d2", &["b"], 0..5)]).await.unwrap();
+    let arrival =
+        |(depot, hour): (&str, i64)| Arrival { sensor: "a".into(), depot: depot.into(), time: START + hour * HOUR };
+    let (arrivals, departures) = ([("d1", 0), ("d2", 3)].map(arrival).into(), vec![("d1".into(), 1, START + 3 * HOUR)]);
+    archive.store_moves(&Moves { arrivals, departures, ..Moves::default() }).await.unwrap();
+    for (hours, may_lack) in [(1, false), (4, true)] {
+        let selection =
+            archive.select(Wanted::Sensors(["a".into()].into()), START..START + hours * HOUR).await.unwrap();
+        assert_eq!(selection.may_lack_former_stay("a"), may_lack);
     }
 }

@@ -8,6 +8,7 @@ mod legends;
 mod pieces;
 mod progress;
 mod sources;
+mod unarchived;
 
 use std::collections::BTreeMap;
 
@@ -23,6 +24,7 @@ use tiertrack_records::fetch::{Answer, Ask, Totals};
 use tiertrack_series::{Dated, Moves, Upload};
 
 use self::pieces::Pieces;
+pub(crate) use self::unarchived::TailSearch;
 use super::Hub;
 use crate::fetch::Holder;
 
@@ -74,6 +76,8 @@ pub struct Recorded {
     pub lacks_some: bool,
     /// It has nothing that was logged in the period after this.
     pub reach: Time,
+    /// The same in true time, which is earlier if a log is ahead.
+    pub date: Time,
     /// Where it last knows the sensor to have been. There may be several if it has no reading in the period.
     pub depots: Vec<String>,
 }

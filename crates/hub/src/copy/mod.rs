@@ -104,7 +104,7 @@ enum Purpose {
     Holdings(String),
     /// To find what is lacking of a log that a watcher holds.
     Recall,
-    /// For a piece of the archive, under this number.
+    /// For a piece of the archive, or a question about what that lacks, under this number.
     Archive(RequestId),
     /// To keep this depot's totals.
     KeepTotals(String),
@@ -216,7 +216,10 @@ impl Hub {
             Purpose::Supply(conn, depot) => self.supply(conn, &depot, trace),
             Purpose::KeepWatched(conn, id, depot) => self.hear_kept_for_watched(conn, id, depot, is_written),
             Purpose::Check(conn) => self.hear_check(conn, trace),
-            Purpose::Archive(id) => self.archive_read(id, trace),
+            Purpose::Archive(id) => {
+                self.hear_tail(id, trace.as_ref());
+                self.archive_read(id, trace);
+            }
         }
     }
 

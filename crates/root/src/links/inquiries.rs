@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use tiertrack_query::{Cell, DepotId, Fold, HubId, Key};
 
+use super::unarchived::Tails;
 use crate::State;
+use crate::command::LinkEvent;
 
 use tiertrack_protocol::Selector;
 use tiertrack_protocol::inquiry::{
@@ -19,8 +21,8 @@ const MOST_UNITS: u16 = 300;
 const LEAST_UNITS_A_HUB: u16 = 20;
 
 pub(crate) struct PendingInquiry {
-    pub question: Question,
-    pub only: Selector,
+    question: Question,
+    only: Selector,
     pub deadline: Mono,
     /// Whether it has gone to the hubs.
     pub is_asked: bool,
@@ -29,6 +31,8 @@ pub(crate) struct PendingInquiry {
     /// The depot, where only one is asked.
     subject: Option<DepotId>,
     responses: Responses,
+    /// For [`Question::Unarchived`].
+    tails: Tails,
 }
 
 impl PendingInquiry {
@@ -39,6 +43,13 @@ impl PendingInquiry {
             responses.truncated = state.keep_leaders(cell, &mut depots);
         }
         let mut awaited: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
+        let tails = Tails::of(state, inquiry);
+        for depot in tails.depots() {
+            match state.hub_with_copy(depot) {
+                Some(hub) => awaited.entry(hub).or_default().push(depot),
+                None => responses.missing.push(depot),
+            }
+        }
         // The archive may have the sensor from another depot, or from after the backup that this one's cursor is of.
         let has_archive = matches!(question, Question::History { .. })
             && (0..state.catalog.depots.len() as DepotId).any(|depot| state.cursor(depot).archival.to >= 0);
@@ -57,16 +68,24 @@ impl PendingInquiry {
             Inquiry::History { only, .. } | Inquiry::Latest { only, .. } => only.clone(),
             _ => Selector::default(),
         };
-        Ok(PendingInquiry { question, only, deadline, is_asked: false, awaited, subject, responses })
+        Ok(PendingInquiry { question, only, deadline, is_asked: false, awaited, subject, responses, tails })
     }
 
-    /// Each hub is asked for its share of the units, so that a national question costs about what a regional one does.
-    pub fn question_for_hubs(&self) -> Question {
+    /// Each hub is asked for its share of the samples, so that a national question costs about what a regional one does.
+    pub fn asks(&self, id: u64) -> Vec<(HubId, LinkEvent)> {
         let mut question = self.question;
-        if let Question::Units { most, .. } = &mut question {
-            *most = (*most / self.awaited.len().clamp(1, MOST_UNITS.into()) as u16).max(LEAST_UNITS_A_HUB);
+        match &mut question {
+            Question::Units { most, .. } => {
+                *most = (*most / self.awaited.len().clamp(1, MOST_UNITS.into()) as u16).max(LEAST_UNITS_A_HUB);
+            }
+            Question::Unarchived { most, .. } => *most /= self.tails.depots().count().clamp(1, (*most).into()) as u16,
+            _ => {}
         }
-        question
+        let ask = |depots: &[DepotId]| match question {
+            Question::Unarchived { .. } => LinkEvent::AskCopy { id, question, tails: self.tails.at(depots) },
+            _ => LinkEvent::Ask { id, question, depots: depots.to_vec(), only: self.only.clone() },
+        };
+        self.awaited.iter().map(|(&hub, depots)| (hub, ask(depots))).collect()
     }
 
     pub fn hear(&mut self, hub: HubId, responses: Responses) {
@@ -84,7 +103,7 @@ impl PendingInquiry {
         missing.extend(self.awaited.into_values().flatten());
         missing.sort_unstable();
         let name = |depot: DepotId| state.catalog.depots[depot as usize].name.clone();
-        let (unreachable, units) = (missing.into_iter().map(name).collect(), |value: i64| value as f64 / 1000.0);
+        let (unreachable, units) = (missing.iter().copied().map(name).collect(), |value: i64| value as f64 / 1000.0);
         match self.question {
             Question::Units { .. } | Question::Latest => {
                 let known = samples.into_iter().filter_map(|(depot, sample)| {
@@ -94,6 +113,7 @@ impl PendingInquiry {
                 });
                 InquiryResult::Units(Units { units: known.collect(), unreachable, truncated })
             }
+            Question::Unarchived { .. } => InquiryResult::Unarchived(self.tails.outcome(state, &samples, &missing)),
             Question::Rejections => InquiryResult::Rejections(rejections),
             Question::Pending(..) => InquiryResult::Pending(pending),
             Question::History { from, to, .. } => {
@@ -138,6 +158,9 @@ impl State {
                     .filter(|&&depot| !self.depots[depot as usize].retirement.is_let_go());
                 let lowest = query.rule.fold == Fold::Min;
                 Ok((Question::Units { cell, most: MOST_UNITS, lowest }, depots.copied().collect()))
+            }
+            &Inquiry::Unarchived { from, to, .. } => {
+                Ok((Question::Unarchived { from, to, most: MOST_SAMPLES }, Vec::new()))
             }
             Inquiry::Rejections { depot } => match self.index.depots.get(depot) {
                 Some(&id) => Ok((Question::Rejections, vec![id])),

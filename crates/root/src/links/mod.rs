@@ -5,3 +5,4 @@ mod history;
 mod inquiries;
 mod outsiders;
 pub mod sessions;
+mod unarchived;

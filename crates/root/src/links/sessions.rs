@@ -441,9 +441,8 @@ impl Sessions {
             let next = waiting.min_by_key(|(_, it)| it.deadline).filter(|_| state.has_spare_budget());
             let Some((&id, pending)) = next else { return };
             pending.is_asked = true;
-            let (question, only) = (pending.question_for_hubs(), pending.only.clone());
-            for (hub, depots) in pending.awaited.clone() {
-                self.push(now, hub, 0, (0, 0), LinkEvent::Ask { id, question, depots, only: only.clone() });
+            for (hub, event) in pending.asks(id) {
+                self.push(now, hub, 0, (0, 0), event);
             }
             self.asked_until = self.asked_until.max(now.mono) + ASK_GAP;
         }

@@ -209,6 +209,7 @@ impl State {
                 let share = crate::read::scope::share_of(&self.catalog, only, sensor.as_deref());
                 self.tell(hub, RootToHub::Ask { id, question, depots, sensor, may_have_moved, share, mandate: None });
             }
+            LinkEvent::AskCopy { id, question, tails } => self.tell(hub, RootToHub::AskCopy { id, question, tails }),
             LinkEvent::Silent if is_active => {
                 self.hubs[hub as usize].slow_at = Some(self.now);
                 self.declare_down(hub, "it has fallen silent");

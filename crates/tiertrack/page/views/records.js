@@ -23,10 +23,24 @@ const quoted = (text) => `'${text.replaceAll("'", "''")}'`;
 const today = (zone) => local(store.time ?? Date.now(), zone).slice(0, 10);
 
 /**
+ * The last millisecond of a day. Its time on the clock may come twice, or not at all.
+ * @param {string} day
+ * @param {string} zone
+ */
+export function endOf(day, zone) {
+  let [within, past] = [Date.parse(day), Date.parse(day) + 2 * DAY_MS];
+  while (past - within > 1) {
+    const middle = Math.floor((within + past) / 2);
+    [within, past] = local(middle, zone).slice(0, 10) > day ? [within, middle] : [middle, past];
+  }
+  return within;
+}
+
+/**
  * What is still to come is no part of a period.
  * @param {Chosen} chosen
  */
-const period = ({ from, to, zone }) => ({ from, to: to < today(zone) ? `${to}T23:59:59.999` : String(store.time), zone });
+const period = ({ from, to, zone }) => ({ from, to: String(to < today(zone) ? endOf(to, zone) : store.time), zone });
 
 /**
  * The reader has a time limit of its own.
@@ -113,17 +127,19 @@ export function Records({ sensor, depot = "", limits = [], unit = null }) {
   };
 
   const field = (/** @type {string} */ label, /** @type {object} */ props) => html`<label>${label}${" "}<input ...${props} /></label>`;
-  const limit = (/** @type {"above" | "below"} */ side) => limits.find((it) => it[side] != null)?.[side] ?? "";
+  // The rules and the labels of that time may not be today's, so the report works the limits out.
+  const limit = sensor === undefined ? "" : "rules";
   return html`
     <${Card} title="Its records" class="records">
       <form class="controls" ref=${form} onSubmit=${(/** @type {Event} */ event) => event.preventDefault()}>
         ${field("from", { type: "date", name: "from", required: true, defaultValue: `${today(OWN_ZONE).slice(0, 8)}01` })}
         ${field("to", { type: "date", name: "to", required: true, defaultValue: today(OWN_ZONE) })}
         <label>in${" "}<select name="zone">${ZONES.map((zone) => html`<option value=${zone}>${zone}</option>`)}</select></label>
-        ${field("lowest in range", { name: "min", size: 6, defaultValue: limit("below") })}
-        ${field("highest", { name: "max", size: 6, defaultValue: limit("above") })}
+        ${field("lowest in range", { name: "min", size: 6, defaultValue: limit })}
+        ${field("highest", { name: "max", size: 6, defaultValue: limit })}
         ${Object.entries(actions).map(([label, action]) => html`<button type="button" disabled=${isWaiting} onClick=${() => run(action)}>${label}</button>`)}
       </form>
+      ${sensor !== undefined && html`<p class="note">A limit is a number, a label, or "rules": the strictest that this sensor's rules had at the time.</p>`}
       ${sensor === undefined && html`<p class="note">A depot's CSV has each sensor's hours. A sensor's has every reading.</p>`}
       ${isWaiting && html`<p class="note"><progress /> Reading the archive…</p>`}
       ${problem && html`<p class="problem" role="alert">${problem}</p>`}

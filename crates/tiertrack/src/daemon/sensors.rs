@@ -54,10 +54,14 @@ pub(super) struct AppliedRule {
 
 impl AppliedRule {
     pub fn new(rule: &str, unit: &Option<String>, predicate: &Predicate) -> AppliedRule {
-        let [above, below] =
-            [MAX_VALUE, -MAX_VALUE].map(|far| predicate.limit_passed_by(far).map(|it| units(it.value)));
+        let [above, below] = limits_of(predicate).map(|limit| limit.map(units));
         AppliedRule { rule: rule.into(), above, below, unit: unit.clone() }
     }
+}
+
+/// The value above which a condition holds, and that below which it does, in thousandths.
+pub(super) fn limits_of(predicate: &Predicate) -> [Option<i64>; 2] {
+    [MAX_VALUE, -MAX_VALUE].map(|far| predicate.limit_passed_by(far).map(|it| it.value))
 }
 
 /// Keeps those of the sensors that it is offered which a search finds.

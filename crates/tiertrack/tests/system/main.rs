@@ -62,3 +62,4 @@ mod tls;
 mod tokens_at_depots;
 mod tokens_of_staff;
 mod up;
+mod whole_records;

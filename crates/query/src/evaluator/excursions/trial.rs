@@ -4,7 +4,7 @@
 use super::{Events, Extremes, Run, Stage, Track};
 use crate::condition::Condition;
 use crate::sql::Schema;
-use crate::{ExcursionRule, Logged, Monitor, Numbered, Profile, RuleTerms, RuleText, Sample, Time};
+use crate::{ExcursionRule, Logged, Monitor, Numbered, Predicate, Profile, RuleTerms, RuleText, Sample, Time};
 
 pub struct RuleTrial {
     schema: Schema,
@@ -61,10 +61,14 @@ impl RuleTrial {
         self.condition.labels().into_iter().map(|label| self.schema.name(label))
     }
 
+    /// What is left of its condition for a sensor that has these texts in the columns.
+    pub fn predicate<'a>(&self, text: impl Fn(&str) -> &'a str) -> Predicate {
+        self.condition.residue(&|label| text(self.schema.name(label)))
+    }
+
     /// `text` gives a sensor's text in a column. `None` if the rule cannot hold for it.
     pub fn finder<'a>(&self, text: impl Fn(&str) -> &'a str, profile: Profile) -> Option<RunFinder> {
-        let text = |label| text(self.schema.name(label));
-        let predicate = Some(self.condition.residue(&text)).filter(|it| it.can_hold())?;
+        let predicate = Some(self.predicate(text)).filter(|it| it.can_hold())?;
         let (terms, sensors, (period_changes, former_waits)) = (self.terms, vec![0], Default::default());
         let (is_periodic, uploads_every) = (profile.period.is_some(), profile.uploads_every);
         Some(RunFinder {

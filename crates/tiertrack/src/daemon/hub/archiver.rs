@@ -253,9 +253,11 @@ impl Worker {
         }
         let (doubts, samples) = (selection.doubts(sensor), Vec::from_iter(stretches.samples()));
         let lacks_some = has_unlabelled
+            || selection.may_lack_former_stay(sensor)
             || !doubts.lost.union(&doubts.missing).is_empty()
             || doubts.may_lack_late_upload(&Vec::from_iter(samples.iter().map(|it| it.time)));
-        Ok(Recorded { samples, lacks_some, reach: doubts.reach, depots: selection.last_depots(sensor) })
+        let date = selection.date_of_reach(sensor, &doubts);
+        Ok(Recorded { samples, lacks_some, reach: doubts.reach, date, depots: selection.last_depots(sensor) })
     }
 
     /// Never ends. It starts by counting what earlier runs left, or a hub that restarts often would never merge.

@@ -41,6 +41,7 @@ fn a_loggers_file_that_is_uploaded_at_a_depot_is_in_its_customers_report_record_
     };
     go(&mut page, "#/sensors?sensor=t1");
     choose(&mut page);
+    assert_eq!(page.evaluate("document.querySelector('.records [name=max]').value"), "rules");
     page.fill(".records [name=max]", "8");
     assert_eq!(
         saved(&mut page, "Download CSV"),
@@ -64,4 +65,15 @@ fn a_loggers_file_that_is_uploaded_at_a_depot_is_in_its_customers_report_record_
     let hours = format!("window,sensor,readings,least,mean,greatest\n{day}T21:00:00.000+09:00,t1,2,5.5,7.5,9.5\n");
     assert_eq!(saved(&mut page, "Download CSV"), hours);
     assert!(saved(&mut page, "Report").contains("Record of depot d1"));
+}
+
+#[test]
+fn a_day_ends_with_its_last_millisecond_where_clocks_go_back_at_midnight() {
+    let network = Network::start_with(write_fleet, &["--no-sensors"]);
+    let mut page = sign_in(&network, &network.token);
+    let ends = page.evaluate(
+        "import('/page/views/records.js').then(({ endOf }) => [['2025-10-30', 'Africa/Cairo'], ['2025-10-30', 'Pacific/Kiritimati']]
+            .map((it) => new Date(endOf(...it)).toISOString()).join(' '))",
+    );
+    assert_eq!(ends, "2025-10-30T21:59:59.999Z 2025-10-30T09:59:59.999Z");
 }

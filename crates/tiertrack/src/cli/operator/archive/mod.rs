@@ -1,12 +1,12 @@
 //! The commands that read the archive. They need no running node, though they can say more when given a root.
 
 pub mod asker;
+mod lacks;
 pub mod questions;
 pub mod record;
 pub mod report;
-mod shortfalls;
 pub mod signers;
-mod uploads;
+mod unarchived;
 mod verify;
 
 use std::collections::BTreeMap;

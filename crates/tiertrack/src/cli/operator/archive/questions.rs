@@ -1,6 +1,5 @@
 //! `tiertrack ask`, `rules test` and `export parquet`: the commands that read a whole fleet's past.
 
-use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::path::PathBuf;
@@ -8,13 +7,15 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
-use tiertrack_archive::{Archive, Findings, Scanner, Wanted};
+use tiertrack_archive::{Archive, Findings, Scanner};
 use tiertrack_ask::{Answer, Excursion, Exported, Question};
 use tiertrack_intake::parse::Thousandths;
-use tiertrack_query::{Every, Field, RuleText, Time, Zone};
+use tiertrack_query::{Every, Field, RuleText, Time, Version, Zone};
 
 use super::asker::{Asker, Refusal};
-use super::{ArchiveArgs, any_root, block_on, shortfalls, stretch, time_in, uploads};
+use super::lacks::{self, Read};
+use super::unarchived::{Meant, Start};
+use super::{ArchiveArgs, any_root, block_on, stretch, time_in};
 use crate::cli::operator::ClientArgs;
 use crate::cli::operator::text::some_of;
 use crate::sheet;
@@ -93,19 +94,20 @@ impl Asked {
         let Asked { sql, past, every, zone } = self;
         let every = every.as_ref().map(|text| Every::parse(text, *zone)).transpose().map_err(Refusal::Mistaken)?;
         let question = Question { sql, period: past.period(*zone, every)?, every, zone: *zone };
-        let answer = read(asker, async |scanner, progress| {
+        let (answer, start) = read(asker, async |scanner, progress| {
             if !asker.is_at_terminal() && scanner.knows_no_sensor() {
                 return Ok(None);
             }
             tiertrack_ask::ask(scanner, &question, |subject| asker.may_see(subject), progress).await.map(Some)
         })?;
         let answer = answer.ok_or_else(|| Refusal::NotYet("the archive does not have the fleet yet".into()))?;
-        Ok(Table { answer, period: question.period, zone: *zone, own_column: every.map(|_| "window") })
+        Ok(Table { answer, start, period: question.period, zone: *zone, own_column: every.map(|_| "window") })
     }
 }
 
 pub struct Table {
     answer: Answer,
+    start: Start,
     period: Range<Time>,
     zone: Zone,
     own_column: Option<&'static str>,
@@ -113,7 +115,7 @@ pub struct Table {
 
 impl Table {
     pub fn remark_on(&self, asker: &Asker) -> anyhow::Result<()> {
-        remark_on(asker, &self.answer.findings, &self.period)
+        remark_on(asker, &self.start, &self.answer.findings, &self.period)
     }
 
     pub fn columns(&self) -> Vec<String> {
@@ -157,7 +159,7 @@ pub fn try_rule(RuleArgs { when, held_for, archive, past }: RuleArgs, client: Cl
     let rule: RuleText = serde_json::from_value(serde_json::json!({ "when": when, "for": held_for }))?;
     let period = past.period(Zone::UTC, None)?;
     let asker = archive.asker(any_root(&client))?;
-    let (found, findings) = read(&asker, async |scanner, progress| {
+    let ((found, findings), start) = read(&asker, async |scanner, progress| {
         tiertrack_ask::try_rule(scanner, &rule, period.clone(), progress).await
     })?;
     let mut csv = csv::Writer::from_writer(io::stdout().lock());
@@ -174,13 +176,13 @@ pub fn try_rule(RuleArgs { when, held_for, archive, past }: RuleArgs, client: Cl
         ])?;
     }
     csv.flush()?;
-    remark_on(&asker, &findings, &period)
+    remark_on(&asker, &start, &findings, &period)
 }
 
 pub fn export_parquet(ParquetArgs { folder, archive, past, client }: ParquetArgs) -> anyhow::Result<()> {
     let asked = past.period(Zone::UTC, None)?;
     let asker = archive.asker(any_root(&client))?;
-    let Exported { days, period, findings } = read(&asker, async |scanner, progress| {
+    let (Exported { days, period, findings }, start) = read(&asker, async |scanner, progress| {
         tiertrack_ask::export_parquet(scanner, &folder, asked.clone(), progress).await
     })?;
     if period != asked {
@@ -188,7 +190,7 @@ pub fn export_parquet(ParquetArgs { folder, archive, past, client }: ParquetArgs
         eprintln!("The period overlaps a part of an earlier export, so all readings {times} were exported.");
     }
     eprintln!("Wrote {} readings to {}. Days: {days}.", HumanCount(findings.readings), folder.display());
-    remark_on(&asker, &findings, &period)
+    remark_on(&asker, &start, &findings, &period)
 }
 
 impl Past {
@@ -207,36 +209,30 @@ impl Past {
 fn read<T>(
     asker: &Asker,
     work: impl AsyncFnOnce(&Scanner, &dyn Fn(f64)) -> tiertrack_ask::Result<T>,
-) -> anyhow::Result<T> {
+) -> anyhow::Result<(T, Start)> {
     let bar = ProgressBar::new(1000).with_finish(ProgressFinish::AndClear);
     bar.set_style(ProgressStyle::with_template("Reading the archive {wide_bar} {percent}%, {eta} left")?);
     bar.tick();
     crate::heap::keep_pages();
     block_on(async {
-        let scanner = asker.archive.scanner().await?;
-        Ok(work(&scanner, &|done| bar.set_position((1000.0 * done) as u64)).await?)
+        let (scanner, start) = (asker.archive.scanner().await?, Start::note(asker).await?);
+        Ok((work(&scanner, &|done| bar.set_position((1000.0 * done) as u64)).await?, start))
     })
 }
 
 /// Says what the result may lack.
-fn remark_on(asker: &Asker, findings: &Findings, period: &Range<Time>) -> anyhow::Result<()> {
-    shortfalls::tell_of(asker, &findings.depots);
-    remark_on_readings(asker, findings);
-    uploads::tell_of_fleet(asker, findings);
-    uploads::tell_of_depots_away(asker, &findings.depots);
-    shortfalls::tell_of_labels(asker, &findings.unlabelled)?;
+fn remark_on(asker: &Asker, start: &Start, findings: &Findings, period: &Range<Time>) -> anyhow::Result<()> {
+    let Findings { depots, sensors, undescribed, read_to, fleet, .. } = findings;
+    let names = sensors.values().flatten().chain(undescribed).map(|it| &**it).collect();
+    let meant = Meant { sensors: names, chosen_in: Some(fleet.unwrap_or(Version::MAX)) };
+    let unread = start.ask(asker, meant, period, read_to.iter().map(|it| (&**it.0, *it.1)));
     block_on(async {
-        let archive = Archive::open(&asker.location)?;
-        let aftermath = archive.aftermath(findings.depots.keys().map(|it| &**it), period).await?;
-        shortfalls::tell_of_pending(asker, &aftermath, |name| findings.sensors.values().any(|own| own.contains(name)));
-        let doubted = aftermath.with_losses.iter().filter_map(|depot| findings.sensors.get(&**depot)).flatten();
-        let doubted = BTreeSet::from_iter(doubted.map(|name| name.to_string()));
-        if doubted.is_empty() {
-            return Ok(());
-        }
-        let selection = archive.select(Wanted::Sensors(doubted.clone()), period.clone()).await?;
-        shortfalls::tell_of_lost_uploads(asker, &selection.with_later_losses().await, &doubted).await
-    })
+        let aftermath = Archive::open(&asker.location)?.aftermath(depots.keys().map(|it| &**it), period).await?;
+        lacks::tell_of(asker, Read { period, depots, sensors, aftermath, unread }).await
+    })?;
+    remark_on_readings(asker, findings);
+    lacks::tell_of_labels(asker, &findings.unlabelled)?;
+    Ok(())
 }
 
 fn remark_on_readings(asker: &Asker, Findings { readings, is_migrated, undescribed, .. }: &Findings) {

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use futures_util::TryStreamExt;
 use tiertrack_archive::{Life, Point, Ranges, Row, Selection, Wanted};
 use tiertrack_intake::parse::Thousandths;
-use tiertrack_protocol::inquiry::LONGEST_HISTORY;
 use tiertrack_query::{Time, Zone};
 
 use super::asker::{Asker, Refusal};
-use super::{ArchiveArgs, LocalPeriod, any_root, block_on, homes, shortfalls, uploads};
+use super::lacks::{self, Read};
+use super::unarchived::{Meant, Start};
+use super::{ArchiveArgs, LocalPeriod, any_root, block_on, homes};
 use crate::cli::operator::ClientArgs;
 use crate::sheet;
 use crate::utc::InZone;
@@ -45,12 +46,12 @@ impl Asked {
     pub fn write(&self, asker: &Asker, out: impl Write) -> anyhow::Result<()> {
         let (Asker { archive, .. }, sensor, given) = (asker, &self.sensor, self.period.read()?);
         let (period, (homes, failure)) = (given.range()?, homes(asker, std::slice::from_ref(sensor)));
-        let is_in_fleet = !homes.is_empty();
+        let (is_in_fleet, home) = (!homes.is_empty(), homes.get(sensor).cloned());
         block_on(async {
             let is_narrowed = !asker.only().is_all();
             let stored = if is_narrowed { Some(archive.stored_versions().await?) } else { None };
-            let wanted = Wanted::Sensors([sensor.clone()].into());
-            let selection = archive.select_with_homes(wanted, period.clone(), homes).await?.with_later_losses().await;
+            let (wanted, start) = (Wanted::Sensors([sensor.clone()].into()), Start::note(asker).await?);
+            let selection = archive.select_with_homes(wanted, period.clone(), homes).await?;
             let life = match self.logged || is_narrowed {
                 true => Some(archive.fleet_history(|name| name == sensor).await?.remove(sensor)),
                 false => None,
@@ -64,16 +65,13 @@ impl Asked {
             }
             if let Some(stored) = stored {
                 let depots = selection.coverage_of(sensor).map(|it| it.0).collect();
-                shortfalls::tell_of_labels(
-                    asker,
-                    &stored.lack(&archive.logged_versions(Some(depots), &period).await?),
-                )?;
+                lacks::tell_of_labels(asker, &stored.lack(&archive.logged_versions(Some(depots), &period).await?))?;
             }
 
             let (out, zone) = (BufWriter::with_capacity(1 << 16, out), self.period.zone.zone);
-            let mut sheet = Sheet { out, zone, is_empty: true, waits: LongestWaits::starting_at(period.start) };
-            match life {
-                Some(life) => sheet.write_rows(asker, &selection, &life, self.logged).await?,
+            let mut sheet = Sheet { out, zone, is_empty: true };
+            match &life {
+                Some(life) => sheet.write_rows(asker, &selection, life, self.logged).await?,
                 None => sheet.write_readings(&selection, sensor).await?,
             }
             sheet.out.flush()?;
@@ -83,15 +81,20 @@ impl Asked {
             if !is_archived {
                 asker.lack("It has none at any other time either, so it cannot tell whether some were lost.");
             }
-            // What follows the archive's reach is remarked on below.
-            sheet.waits.add(period.end.min(selection.doubts(sensor).reach));
-            uploads::are_filled(asker, sensor, &sheet.waits.longest);
-            shortfalls::tell_of_lost_uploads(asker, &selection, [sensor]).await?;
-            shortfalls::tell_of_pending(asker, &selection.aftermath().await?, |name| name == sensor);
-            let mut depots = selection.shortfalls(sensor).await?;
+            let is_own_stay = |depot: &str, times: Range<Time>| {
+                let Some(life) = life.as_ref().filter(|_| is_narrowed) else { return true };
+                let mut eras =
+                    life.eras.iter().filter(|era| era.times.start <= times.end && times.start < era.times.end);
+                times.end == Time::MAX && home.as_deref() == Some(depot)
+                    || eras.any(|era| {
+                        *life.subjects[era.subject].depot == *depot && asker.may_see(&life.subjects[era.subject])
+                    })
+            };
+            let (mut depots, mut end) = (selection.shortfalls_of_stays(sensor, is_own_stay).await?, period.end);
             if given.to.is_none() {
                 // The record ends where the archive does, but one of its depots may owe a part of that.
                 let archived = Ranges::of(-1, depots.values().map(|it| it.known_to).fold(-1, i64::max));
+                end = archived.span().map_or(end, |all| all.1 + 1);
                 for (depot, shortfall) in &mut depots {
                     let owed = shortfall.missing.within(&archived);
                     if owed.is_empty() && !shortfall.missing.is_empty() && shortfall.known_to < period.start {
@@ -100,9 +103,11 @@ impl Asked {
                     shortfall.missing = owed;
                 }
             }
-            shortfalls::tell_of(asker, &depots);
-            tokio::task::block_in_place(|| uploads::tell_of_depots_away(asker, &depots));
-            Ok(())
+            let meant = Meant { sensors: [&**sensor].into(), chosen_in: None };
+            let unread = start.ask(asker, meant, &(period.start..end), selection.read_to());
+            let sensors = depots.keys().map(|depot| (depot.clone(), [sensor.as_str().into()].into())).collect();
+            let aftermath = selection.aftermath().await?;
+            lacks::tell_of(asker, Read { period: &period, depots: &depots, sensors: &sensors, aftermath, unread }).await
         })
     }
 }
@@ -111,13 +116,11 @@ struct Sheet<W: Write> {
     out: BufWriter<W>,
     zone: Zone,
     is_empty: bool,
-    waits: LongestWaits,
 }
 
 impl<W: Write> Sheet<W> {
     fn begin_line(&mut self, Point { time, value }: Point) -> io::Result<()> {
         self.is_empty = false;
-        self.waits.add(time);
         write!(self.out, "{},{}", InZone(time, self.zone), Thousandths(value))
     }
 
@@ -148,7 +151,6 @@ impl<W: Write> Sheet<W> {
         while let Some(rows) = rows.try_next().await? {
             for row in rows {
                 if !may_see(&row)? {
-                    self.waits.add(row.point.time);
                     continue;
                 }
                 self.begin_line(row.point)?;
@@ -165,29 +167,6 @@ impl<W: Write> Sheet<W> {
             }
         }
         Ok(())
-    }
-}
-
-/// The stretches without a reading in which an upload would most likely belong.
-struct LongestWaits {
-    last: Time,
-    longest: Vec<Range<Time>>,
-}
-
-impl LongestWaits {
-    const MOST: usize = 3;
-
-    fn starting_at(start: Time) -> LongestWaits {
-        LongestWaits { last: start - 1, longest: Vec::new() }
-    }
-
-    fn add(&mut self, time: Time) {
-        let wait = std::mem::replace(&mut self.last, time).max(time - LONGEST_HISTORY)..time;
-        let place = self.longest.partition_point(|it| it.end - it.start >= wait.end - wait.start);
-        if place < Self::MOST && wait.start + 1 < wait.end {
-            self.longest.insert(place, wait);
-            self.longest.truncate(Self::MOST);
-        }
     }
 }
 

@@ -142,9 +142,10 @@ pub(super) async fn respond_for(root: &Root, depot: String, findings: InquiryRes
     respond(findings)
 }
 
-fn respond(findings: InquiryResult) -> Response {
+pub(super) fn respond(findings: InquiryResult) -> Response {
     match findings {
         InquiryResult::Units(units) => Json(units).into_response(),
+        InquiryResult::Unarchived(unarchived) => Json(unarchived).into_response(),
         InquiryResult::History(history) => Json(history).into_response(),
         InquiryResult::Rejections(Some(rejections)) => Json(rejections).into_response(),
         InquiryResult::Pending(Some(list)) => Json(list).into_response(),

@@ -11,6 +11,7 @@ pub(crate) mod clock;
 pub(crate) mod excursions;
 pub(crate) mod fleet;
 mod inquiries;
+pub(crate) mod limits;
 pub(crate) mod maintenance;
 mod migration;
 pub(crate) mod nodes;
@@ -21,6 +22,7 @@ mod queries;
 pub(crate) mod rules;
 mod sensors;
 mod sources;
+mod unarchived;
 mod upgrade;
 
 use axum::body::{Body, HttpBody, to_bytes};
@@ -81,10 +83,12 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(maintenance::end))
         .routes(routes!(inquiries::latest))
         .routes(routes!(sensors::list))
+        .routes(routes!(limits::find))
         .routes(routes!(inquiries::trend))
         .routes(routes!(inquiries::units))
         .routes(routes!(inquiries::history))
         .routes(routes!(inquiries::rejections))
+        .routes(routes!(unarchived::find))
         .routes(routes!(pending::list))
         .routes(routes!(pending::accept))
         .routes(routes!(pending::discard))

@@ -121,6 +121,10 @@ impl Life {
         described.is_some_and(|place| subject.has_labels(&self.guises[self.guise_of[place]]))
     }
 
+    pub fn has_been_at(&self, depot: &str) -> bool {
+        self.past.subjects.iter().any(|it| *it.depot == *depot)
+    }
+
     pub fn is_retired(&self) -> bool {
         self.past.eras.last().is_some_and(|era| era.times.end < Time::MAX)
     }

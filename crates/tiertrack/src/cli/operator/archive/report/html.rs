@@ -19,7 +19,7 @@ const NONE: &str = "–";
 const WITHHELD: &str = "Withheld, as perhaps about other labels";
 
 pub fn page(report: &Report) -> Markup {
-    let Report { title, archive, period, zone, made_at, sections, is_migrated, remark_on_labels, only } = report;
+    let Report { title, archive, period, zone, made_at, sections, is_migrated, lacks, only } = report;
     let (zone_name, zone) = (&zone.name, zone.zone);
     html! {
         (DOCTYPE)
@@ -38,7 +38,7 @@ pub fn page(report: &Report) -> Markup {
                     "Every reading used was checked against its SHA-256 checksum."
                     @if *is_migrated { " Readings that a release before 0.4 archived have the labels that their sensors had at the upgrade." }
                     @if !only.is_all() { " Excursions were looked up with a token for sensors with " (only) "." }
-                    @if let Some(remark) = remark_on_labels { " " strong { (remark) } }
+                    @for remark in lacks { " " strong { (remark) } }
                 }
                 @if sections.len() > 1 { (summary(sections)) }
                 @for it in sections { (section(it, period, zone)) }
@@ -171,6 +171,7 @@ fn in_words(cause: Cause) -> &'static str {
         Cause::Uploaded => {
             "The depot has readings of that time, which are not archived yet. Make this report again in a minute or two."
         }
+        Cause::PerhapsUploaded => "The depot may have readings of that time, which are not archived yet.",
         Cause::LostIfLate => "The depot logged nothing of that time, unless it came late, in a stretch that was lost.",
     }
 }

@@ -21,14 +21,15 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tiertrack_protocol::Selector;
-use tiertrack_query::{Millis, Time};
+use tiertrack_query::{Millis, Time, Version};
 
 use self::eras::{Life, keeps_columns};
 use self::excursions::Sight;
 use self::section::{Section, Sources};
 use self::subject::{Sensor, Subject};
 use super::asker::{Asker, Refusal};
-use super::{ArchiveArgs, LocalPeriod, NamedZone, Period, block_on, homes};
+use super::unarchived::{Meant, Start};
+use super::{ArchiveArgs, LocalPeriod, NamedZone, Period, block_on, homes, lacks};
 use crate::cli::operator::ClientArgs;
 use crate::cli::operator::text::spinner;
 use crate::clock;
@@ -66,7 +67,8 @@ struct Report {
     sections: Vec<Section>,
     /// Some readings have the labels of a migration, since an older release archived them.
     is_migrated: bool,
-    remark_on_labels: Option<String>,
+    /// What it lacks, beside what its sections say.
+    lacks: Vec<String>,
     /// The labels of the token that the excursions were looked up with.
     only: Selector,
 }
@@ -90,7 +92,7 @@ pub fn page(Asked { subject, period, gap }: Asked, asker: &Asker) -> anyhow::Res
     let in_fleet = Vec::from_iter(homes.keys().cloned());
     let waiting = spinner("Reading the archive");
     let report = block_on(async {
-        let stored = opened.stored_versions().await?;
+        let (stored, begun) = (opened.stored_versions().await?, Start::note(asker).await?);
         let (selection, lives) = subject.select(opened, asked.clone(), gap, homes).await?;
         let selection = selection.with_later_losses().await;
         let none_fits = || Refusal::NotFound(format!("no sensor fits: {subject}"));
@@ -98,6 +100,9 @@ pub fn page(Asked { subject, period, gap }: Asked, asker: &Asker) -> anyhow::Res
             let Sensor { name, labels, .. } = &life.guises[0];
             !labels.is_empty() || in_fleet.contains(name) || selection.coverage_of(name).next().is_some()
         };
+        // The roots have it under the token's labels, and the archive has yet to hear of that.
+        let is_unheard_of = |name: &String| !lives.iter().any(|life| life.guises[0].name == *name);
+        ensure!(!in_fleet.iter().any(is_unheard_of), Refusal::unknown_labels());
         if !(asker.is_at_terminal() || lives.iter().any(is_known)) {
             return Err(failure.map_or(none_fits().into(), Into::into));
         }
@@ -107,7 +112,11 @@ pub fn page(Asked { subject, period, gap }: Asked, asker: &Asker) -> anyhow::Res
         let is_narrow = subject.is_by_name() || subject.depot.is_some();
         let depots = is_narrow.then(|| selection.coverage().map(|it| it.0).collect());
         let unlabelled = stored.lack(&opened.logged_versions(depots, &period).await?);
-        let remark_on_labels = super::shortfalls::tell_of_labels(asker, &unlabelled)?;
+        let remark_on_labels = lacks::tell_of_labels(asker, &unlabelled)?;
+        let sensors = lives.iter().map(|it| &*it.guises[0].name).collect();
+        let chosen_in = (!subject.is_by_name()).then(|| stored.newest().unwrap_or(Version::MAX));
+        let mut unread = begun.ask(asker, Meant { sensors, chosen_in }, &period, selection.read_to());
+        unread.keep_depots(|depot| subject.has_depot(depot));
         let (mut sections, mut is_migrated) = (Vec::new(), false);
         let aftermath = selection.aftermath().await?;
         let may_lack_column = lives.iter().any(Life::is_retired) && !keeps_columns(opened, &sight.only).await?;
@@ -115,6 +124,7 @@ pub fn page(Asked { subject, period, gap }: Asked, asker: &Asker) -> anyhow::Res
             asker,
             selection: &selection,
             aftermath: &aftermath,
+            unread: &unread,
             sight: &sight,
             subject: &subject,
             period: &period,
@@ -131,6 +141,12 @@ pub fn page(Asked { subject, period, gap }: Asked, asker: &Asker) -> anyhow::Res
             }
         }
         ensure!(!sections.is_empty(), none_fits());
+        // The words are the same for a sensor that is another's, and for one that does not exist.
+        let left_out = subject.sensors.iter().filter(|name| !sections.iter().any(|it| it.sensor.name == **name));
+        let left_out =
+            left_out.map(|name| format!("There is no sensor named {name} with {} in that period.", asker.only()));
+        let remarks = Vec::from_iter(left_out.chain(unread.remarks(|_, _| false)));
+        remarks.iter().for_each(|remark| asker.lack(remark));
         Ok(Report {
             title: subject.to_string(),
             archive: if asker.is_at_terminal() { asker.location.to_string() } else { "the archive".into() },
@@ -139,7 +155,7 @@ pub fn page(Asked { subject, period, gap }: Asked, asker: &Asker) -> anyhow::Res
             made_at,
             sections,
             is_migrated,
-            remark_on_labels,
+            lacks: remark_on_labels.into_iter().chain(remarks).collect(),
             only: sight.only.clone(),
         })
     })?;

@@ -16,7 +16,7 @@ use super::figures::Figures;
 use super::rejected::{Spell, has_some_in, may_have_some_in, spells};
 use super::subject::{Sensor, Subject};
 use crate::cli::operator::archive::asker::Asker;
-use crate::cli::operator::archive::uploads::{Filled, are_filled};
+use crate::cli::operator::archive::unarchived::Unread;
 
 /// How far from the times that a depot lacked a reading is sought. A sensor that was silent for longer leaves the doubt.
 const SOUGHT_FOR: Millis = 7 * 86_400_000;
@@ -52,6 +52,7 @@ pub enum Cause {
     PerhapsRejected,
     NotArchived,
     Uploaded,
+    PerhapsUploaded,
     LostIfLate,
 }
 
@@ -59,6 +60,7 @@ pub struct Sources<'a> {
     pub asker: &'a Asker,
     pub selection: &'a Selection,
     pub aftermath: &'a Aftermath,
+    pub unread: &'a Unread,
     pub sight: &'a Sight,
     pub subject: &'a Subject,
     /// The whole report's.
@@ -70,7 +72,8 @@ pub struct Sources<'a> {
 
 impl Sources<'_> {
     pub async fn section(&self, life: &Life, share: Share) -> anyhow::Result<Section> {
-        let (sensor, span) = (self.subject.with_limits(&life.guises[share.guise])?, share.span());
+        let span = share.span();
+        let sensor = self.subject.with_limits(&life.guises[share.guise], &span, self.asker.root.as_ref())?;
         // An era's last reading stands until the next era begins, and no further.
         let (name, period) = (&sensor.name, span.start..self.period.end.min(span.end + 1));
         let (mut excursions, why_fewer) =
@@ -114,17 +117,24 @@ impl Sources<'_> {
         let mut causes = Vec::from_iter(figures.gaps.iter().map(|gap| causes(gap, &share, &doubts, &notes, &pending)));
         let may_be_filled =
             |causes: &[Cause]| !causes.iter().any(|it| matches!(it, Cause::OtherLabels | Cause::NotArchived));
-        let (open, gaps): (Vec<_>, Vec<_>) =
-            causes.iter_mut().zip(figures.gaps.iter().cloned()).filter(|it| may_be_filled(it.0)).unzip();
-        let filled = are_filled(self.asker, name, &gaps);
-        for (causes, _) in open.into_iter().zip(&filled).filter(|it| *it.1 == Filled::Yes) {
-            causes.retain(|it| !matches!(it, Cause::LostIfLate));
-            causes.push(Cause::Uploaded);
+        let is_known = self.unread.is_known_at(|depot| life.has_been_at(depot) || life.guises[0].labels.is_empty());
+        let (unarchived, mut reach) = (Vec::from_iter(self.unread.found_of(name)), None);
+        for (causes, gap) in causes.iter_mut().zip(&figures.gaps).filter(|it| may_be_filled(it.0)) {
+            let within = || unarchived.iter().filter(|it| it.first < gap.end && gap.start <= it.last);
+            if within().any(|it| it.sensor.is_some() && (gap.contains(&it.first) || gap.contains(&it.last))) {
+                causes.retain(|it| !matches!(it, Cause::LostIfLate));
+                causes.push(Cause::Uploaded);
+            } else if within().next().is_some() || !is_known && self.asker.root.is_some() {
+                causes.push(Cause::PerhapsUploaded);
+            }
+            reach = Some(doubts.reach).filter(|&reach| reach >= 0 && !is_known);
         }
-        let reach = filled.contains(&Filled::Unknown).then_some(doubts.reach).filter(|&reach| reach >= 0);
         let mut rejected = spells(notes, &figures.period, figures.longest_wait);
         for spell in &mut rejected {
-            spell.is_shared = self.may_be_anothers(life, &share, spell.dates.0..spell.dates.1 + 1);
+            // A section runs on to the next owner's first reading, which is not one that was rejected.
+            let times = spell.dates.0..spell.dates.1 + 1;
+            spell.is_shared =
+                life.had_other_labels(self.subject, times.clone()) || self.may_be_anothers(life, &share, times);
         }
         Ok(Section {
             sensor: sensor.clone(),

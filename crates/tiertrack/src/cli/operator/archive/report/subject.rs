@@ -7,7 +7,7 @@ use std::fmt;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use tiertrack_archive::{self as archive, Archive, Selection, Wanted};
 use tiertrack_protocol::Selector;
 use tiertrack_query::{Fleet, Millis, Profile, Time};
@@ -15,6 +15,11 @@ use tiertrack_query::{Fleet, Millis, Profile, Time};
 use super::eras::Life;
 use super::figures::{Limits, SLOWEST, longest_wait};
 use crate::cli::operator::archive::asker::Refusal;
+use crate::client::Client;
+use crate::daemon::root::api::limits::{LabelledSensor, RuleLimits};
+
+/// In place of a limit. A label of this name comes first.
+const BY_RULES: &str = "rules";
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -22,7 +27,7 @@ use crate::cli::operator::archive::asker::Refusal;
 pub struct Subject {
     /// This sensor, at whichever depots it has been. It may be repeated.
     #[arg(long = "sensor", value_name = "NAME", group = "subject", conflicts_with_all = ["depot", "labels"])]
-    sensors: Vec<String>,
+    pub sensors: Vec<String>,
     /// The sensors of this depot, while they were there.
     #[arg(long, value_name = "NAME", group = "subject")]
     pub depot: Option<String>,
@@ -32,7 +37,7 @@ pub struct Subject {
     /// A fleet folder, for the labels of readings that a release before 0.4 archived.
     #[arg(long, value_name = "DIR")]
     fleet: Option<PathBuf>,
-    /// The lowest value that is in range: a number, or the label that holds each sensor's.
+    /// The lowest value that is in range: a number, the label that holds each sensor's, or `rules` for the strictest that the rules had then.
     #[arg(long, value_name = "LIMIT", allow_negative_numbers = true)]
     min: Option<String>,
     /// The highest value that is in range, likewise.
@@ -126,7 +131,7 @@ impl Subject {
         let all = names.iter().filter(|name| is_named(name)).map(|name| life(name)).filter(has_labels);
         let (mut lives, others): (Vec<_>, Vec<_>) = all.partition(is_here);
         let guises = || lives.iter().flat_map(|life| &life.guises);
-        for given in [&self.min, &self.max].into_iter().flatten().filter(|given| number(given).is_none()) {
+        for given in [&self.min, &self.max].into_iter().flatten().filter(|it| number(it).is_none() && *it != BY_RULES) {
             let is_column = lives.is_empty() || guises().any(|guise| guise.label(given).is_some());
             ensure!(is_column, Refusal::Mistaken(format!("the limit `{given}` is neither a number nor a label")));
         }
@@ -155,8 +160,20 @@ impl Subject {
         self.only.is_among(labels) && self.labels.iter().all(|(column, text)| sensor.label(column) == Some(text))
     }
 
-    pub fn with_limits(&self, sensor: &Sensor) -> anyhow::Result<Sensor> {
-        let (low, high) = (limit(self.min.as_deref(), sensor)?, limit(self.max.as_deref(), sensor)?);
+    /// For the readings of these times.
+    pub fn with_limits(&self, sensor: &Sensor, times: &Range<Time>, root: Option<&Client>) -> anyhow::Result<Sensor> {
+        let (mut low, mut high) = (limit(self.min.as_deref(), sensor)?, limit(self.max.as_deref(), sensor)?);
+        let by_rules =
+            [&self.min, &self.max].map(|it| it.as_deref() == Some(BY_RULES) && sensor.label(BY_RULES).is_none());
+        if by_rules.contains(&true) {
+            let root = root.ok_or_else(|| Refusal::Mistaken("the rules' limits take a root; give --url".into()))?;
+            let (sensor, labels) = (sensor.name.clone(), sensor.labels.clone());
+            let asked = serde_json::to_value(LabelledSensor { sensor, labels, from: times.start, to: times.end - 1 })?;
+            let reply = tokio::task::block_in_place(|| root.post("/api/v1/limits", &asked));
+            let RuleLimits { above, below } = serde_json::from_value(reply.context("cannot get the rules' limits")?)?;
+            low = low.or(below.filter(|_| by_rules[0]).map(thousandths));
+            high = high.or(above.filter(|_| by_rules[1]).map(thousandths));
+        }
         Ok(Sensor { limits: Limits { low, high }, ..sensor.clone() })
     }
 }
@@ -175,7 +192,11 @@ fn label(text: &str) -> Result<(String, String), &'static str> {
 }
 
 fn number(text: &str) -> Option<i64> {
-    text.parse().ok().filter(|it: &f64| it.is_finite()).map(|it| (it * 1000.0).round() as i64)
+    text.parse().ok().filter(|it: &f64| it.is_finite()).map(thousandths)
+}
+
+fn thousandths(number: f64) -> i64 {
+    (number * 1000.0).round() as i64
 }
 
 /// A number is meant for thermometers, so that one report can hold a depot's doors too.
