@@ -34,6 +34,8 @@ leaks, and a fifth: a drop, and later an add under another name.
 A column `carrier`, with acme in it, had been dropped. An exact copy of `owner` was then taken for `carrier`, since sources were sought only among the columns that were gone. Acme got bolt's past again.
 A column that stays is now a source too, if it agrees no less. And one that was dropped earlier is no suspect if a column that stays agrees better.
 
+The same test made a first column of owners pass for a copy of `carrier`, by one equal cell in four. One that replaces nothing is now a copy only if most of its texts agree.
+
 ## What no code can tell
 
 A column that is only added, to a sensor that has never been relabelled, may be a new fact or a new owner. It is taken for a fact, and `fleet apply` says so.

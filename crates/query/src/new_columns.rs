@@ -33,6 +33,8 @@ struct NewColumn<'a> {
     forebears: Vec<&'a str>,
     /// The forebears that agree with it most often, and the columns that stay and agree no less. None if it has forebears and no sensor agrees with one.
     sources: Vec<&'a str>,
+    /// Not if it replaces nothing, and disagrees with its sources as often as not.
+    is_a_copy: bool,
 }
 
 /// Each column that a number has had, with its text.
@@ -52,6 +54,7 @@ impl<'a> NewColumn<'a> {
 
     /// Finds its forebears and sources, by the sensors that were working.
     fn trace(&mut self, before: &'a Catalog, rows: &Rows, is_gone: impl Fn(&str) -> bool) {
+        let mut rows_with_a_text = 0;
         let (mut agreeing, mut offered) = (BTreeMap::<&str, usize>::new(), HashSet::default());
         for (depot, id) in before.depots.iter().zip(0..) {
             crate::effort::check();
@@ -60,6 +63,7 @@ impl<'a> NewColumn<'a> {
                 let offer = self.offer(of_depot, rows.sensors.get(&*sensor.name).copied());
                 if !offer.is_empty() {
                     offered.insert(offer);
+                    rows_with_a_text += 1;
                     let same = texts(before, id, no).filter(|it| it.1 == offer);
                     same.for_each(|(column, _)| *agreeing.entry(column).or_default() += 1);
                 }
@@ -77,11 +81,12 @@ impl<'a> NewColumn<'a> {
         let of_forebears = forebears.iter().filter(|it| agreement(it) == least);
         let all = of_forebears.chain(kept.iter().filter(|it| agreement(it) == of_kept && of_kept >= least));
         self.sources = all.copied().filter(|_| least > 0).collect();
+        self.is_a_copy = 2 * least > rows_with_a_text || !forebears.is_empty();
         self.forebears = forebears.into_iter().collect();
     }
 
     fn is_copied_from(&self, had: &[(&str, &str)], offer: &str) -> bool {
-        !self.sources.is_empty() && self.sources.iter().all(|it| text_in(had, it) == Some(offer))
+        self.is_a_copy && !self.sources.is_empty() && self.sources.iter().all(|it| text_in(had, it) == Some(offer))
     }
 
     fn may_replace_one_of(&self, had: &[(&str, &str)]) -> bool {
@@ -101,7 +106,14 @@ impl Catalog {
             depots: fleet.depots.iter().map(|it| (&*it.name, &*it.labels)).collect(),
             sensors: fleet.sensors.iter().map(|it| (&*it.name, it)).collect(),
         };
-        let new = |name, label, in_file| NewColumn { name, label, in_file, forebears: vec![], sources: vec![] };
+        let new = |name, label, in_file| NewColumn {
+            name,
+            label,
+            in_file,
+            forebears: vec![],
+            sources: vec![],
+            is_a_copy: false,
+        };
         let shared = of_depots.added().map(|(at, it)| new(&*fleet.depot_labels[it], Label::OfDepot(at), it));
         let own = of_sensors.added().map(|(at, it)| new(&*fleet.sensor_labels[it], Label::OfSensor(at), it));
         let mut columns = Vec::from_iter(shared.chain(own));

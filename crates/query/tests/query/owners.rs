@@ -218,3 +218,15 @@ fn a_copy_of_the_column_of_owners_is_not_taken_for_another_that_has_the_same_nam
         assert!(customer(1) == "cole" || !is_dropped_first);
     }
 }
+
+#[test]
+fn one_equal_cell_does_not_make_a_first_column_of_owners_a_copy() {
+    let of_kind =
+        |kind: &str| fleet(&["d0 h1 north"], &[&*format!("unit d0 {kind} acme"), "b d0 k acme", "c d0 k acme"]);
+    let (mut catalog, mut owned) = (Catalog::found(&of_kind("old"), &Queries::new()).unwrap(), of_kind("new"));
+    catalog.apply(&owned, 0).unwrap();
+    owned.sensor_labels.push("customer".into());
+    owned.sensors.iter_mut().zip(OWNERS).for_each(|(row, owner)| row.labels.push(owner.into()));
+    assert!(catalog.apply(&owned, 0).unwrap().sensors_relabelled.is_empty());
+    assert_eq!([0, 3].map(|no| owners_of(&catalog, 0, no).count()), [0, 1]);
+}
