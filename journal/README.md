@@ -387,6 +387,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [An audit of the 25 known issues that intake's redesign was to close](runs/audit-of-the-front-doors-issues.md)
 - [The first seeds after the redesigns of 0.6](runs/first-seeds-of-0.6.md)
 - [A newcomer installs and upgrades to 0.6.0](runs/a-newcomer-tries-0.6.md)
+- [The outside tests of 0.7](runs/outside-tests-of-0.7.md)
 
 ## Terms
 
