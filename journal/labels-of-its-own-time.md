@@ -33,6 +33,12 @@ Release 0.6.0 failed 80 of its first 100 seeds.
 A sensor whose clock is slow stays out of `latest` until that clock passes the relabel. Stretches that 0.6.0 mixed stay mixed, and an old image can still make one.
 A run that spans a relabel, under a rule that does not read it, has the labels of whichever side was listed first, since an id never changes.
 
+## Across a move
+
+This is still open. A number is a set of labels at one depot, and the new depot has none for a sensor's earlier labels. The old one may not count the reading, since its stay has been released.
+A move could give the new depot a retired number for each earlier set of labels, with the time at which that ended. A catalog has no place for such a time, and its type is in entries that are never rewritten.
+It would also renumber every move, which the roots' replay of earlier logs, the archive and the simulator all follow. Only [readings that were already pending](bugs/pending-upload-went-to-the-next-owner.md) have been mended.
+
 ## A wrong judge
 
 The simulator took two numbers for one run if their labels were alike. One seed changed a label three times with no reading between, and so back to what it was. The product cut the run, rightly, and the judge now does too.
