@@ -296,7 +296,8 @@ fn known_issue_silent_failures_in_a_row_leave_a_depot_stale() {
 fn known_issue_with_a_long_beat_a_few_lost_packets_make_a_depot_stale() {
     let mut plan = Plan { commit_delay: 300, ..calm(2, 8) };
     (plan.tuning.beat, plan.weather.latency, plan.weather.loss_percent) = (Duration::from_secs(4), 200, 15);
-    at_each_phase(&plan, |world| world.run_for(300_000).unwrap());
+    // It takes bad luck, so any change of timing may hide it for a while.
+    at_each_phase(&plan, |world| world.run_for(1_500_000).unwrap());
 }
 
 /// Every hub gets a processor for a fifth of the time, so no move can help, and each is work for two of them.
