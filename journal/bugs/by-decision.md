@@ -296,6 +296,7 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 - [The stump of an owed window raised a false critical alarm](stump-of-an-owed-window-paged.md)
 - [A depot that came back into a row unsettled every window since it had left](returning-depot-unsettled-the-past.md)
 - [A debt unsettled windows from before its depot joined the row](debt-unsettled-windows-from-before-a-depot-joined.md)
+- [A row settled when the roots' time was set, and was open again a tick later](stale-tick-unsettled-a-row.md)
 - [`count(DISTINCT label)` lost `previous` at a relabel](distinct-count-lost-previous-at-a-relabel.md)
 - [A relabel read the open month again, which stalled a depot or broke it](relabel-read-the-open-month-again.md)
 

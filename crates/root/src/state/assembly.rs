@@ -54,7 +54,7 @@ impl State {
         let Parts { version, founded_at, last_ran, .. } = parts;
         let mut state = State { version, ..State::default() };
         state.found(parts.catalog, parts.tuning, Default::default(), last_ran);
-        (state.founded_at, state.ticked_at) = (Some(founded_at), Some(last_ran));
+        (state.founded_at, state.ticked_at, state.ended_to) = (Some(founded_at), Some(last_ran), last_ran);
         state.timeline.fleet_changed(0, founded_at);
         state.access = Access::default();
         parts.tokens.into_iter().for_each(|(name, token, time)| state.access.add_token(name, token, time));

@@ -122,7 +122,7 @@ mod tests {
     fn row(state: &mut State, query: &str, kind: &str, time: Time) -> Row {
         let (version, fleet) = (state.catalog.version, state.catalog.fleet_version);
         state.depots[0].reported.cursor = Cursor { time, version, fleet, ..Cursor::START };
-        state.ticked_at = Some(time);
+        (state.ticked_at, state.ended_to) = (Some(time), time);
         let answers = state.read_snapshot(&Selection::default(), time, &[]).unwrap().answers().answers;
         let rows = answers.into_iter().find(|it| it.query == query).unwrap().rows;
         rows.into_iter().find(|row| row.group["kind"] == kind).unwrap()

@@ -89,8 +89,9 @@ impl Timeline {
 
 impl State {
     /// The time by which windows that no depot counts in have ended. It is the last tick's, but does not follow a clock's small steps back.
+    /// Setting the time does not move it on, since a tick that was made before that may be applied after it.
     pub(crate) fn committed_time(&self) -> Time {
-        self.recorded_time().map_or(0, |time| self.ended_to.clamp(time, time + CLOCKS_AGREE))
+        self.recorded_time().map_or(0, |time| self.ended_to.min(time + CLOCKS_AGREE))
     }
 
     /// Call when a fleet that was asked for at this `time` has just been applied. Nothing settles while a restore makes changes again.
@@ -103,5 +104,29 @@ impl State {
             let ended = covered.chain([self.committed_time()]).max().filter(|&ended| ended > time);
             self.timeline.ended.extend(ended.map(|ended| (version, ended)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Command, LeaderClock};
+
+    #[test]
+    fn a_tick_that_was_made_before_the_time_was_set_opens_no_window_again() {
+        const T: Time = 1_800_000_000_000;
+        let tick = |time, lacks_time| {
+            let clock = LeaderClock { epoch: 1, ..LeaderClock::default() };
+            Command::Tick { clock, root: 1, time, is_behind: false, lacks_time }
+        };
+        let mut state = State::default();
+        let catalog = tiertrack_query::Catalog::default().into();
+        state.apply(Command::Found { catalog, tuning: Default::default(), admin: [0; 32], time: T });
+        let commands = [tick(T, false), Command::SetTime(T + 60_000), tick(T, true), tick(T + 60_500, false)];
+        let ended = commands.map(|command| {
+            state.apply(command);
+            state.committed_time()
+        });
+        assert_eq!(ended, [T, T, T, T + 60_500]);
     }
 }
