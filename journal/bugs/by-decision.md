@@ -937,6 +937,7 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 
 [Reading earlier releases](../upgrades.md)
 
+- [A replay of release 0.6.0 went on by today's rules once the roots took an earlier founding](founding-again-ended-a-replay.md)
 - [Readings that release 0.2.0 dropped stay unlisted after an upgrade](dropped-before-an-upgrade.md)
 - [Going back to 0.4.0 left a depot with a mapping that it could not read](going-back-dropped-a-presets-messages.md)
 - [Going back to 0.4.0 loses a rule that was put after a note](going-back-loses-changes.md)

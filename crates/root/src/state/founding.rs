@@ -114,6 +114,7 @@ impl State {
             version: old.version,
             is_as_release_0_4: old.is_as_release_0_4,
             is_as_release_0_5: old.is_as_release_0_5,
+            is_as_release_0_6: old.is_as_release_0_6,
             ticks: old.ticks,
             now: old.now,
             leader: old.leader,
@@ -217,6 +218,14 @@ mod tests {
         let mut anew = founded_with_two_hubs(2);
         anew.roll_forward(earlier.history());
         anew.unsigned_to()
+    }
+
+    #[test]
+    fn a_replay_of_release_0_6_stays_one_when_the_roots_take_an_earlier_founding() {
+        let mut anew = founded_with_two_hubs(2);
+        anew.act_as_release_0_6();
+        assert!(anew.roll_forward(founded_with_two_hubs(1).history()));
+        assert!(anew.is_as_release_0_6());
     }
 
     #[test]
