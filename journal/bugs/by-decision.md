@@ -866,6 +866,7 @@ The sorting is model-labelled, from the titles. A bug that touches several decis
 
 [A simulation that tries to break the promises](../simulation.md)
 
+- [A judge took the network's time for true while a step forward was under notice](judge-missed-a-step-under-notice.md)
 - [A row seemed to be missing after an import](a-row-seemed-missing-after-an-import.md)
 - [Excursions that depended on how their depot came to tell of them](how-a-run-was-told.md)
 - [Two judges demanded runs of sensors that were not in the fleet](judges-of-retired-sensors-runs.md)

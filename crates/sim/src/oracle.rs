@@ -64,6 +64,8 @@ pub struct Oracle {
     version: u64,
     /// The furthest that the network's time has been ahead of the truth.
     greatest_lead: Time,
+    /// The same for the time that the roots have committed. Depots follow a step forward before answers show it.
+    greatest_committed_lead: Time,
     /// The version that last changed the fleet.
     pub fleet: Version,
     /// Bits by depot: those that were last listed as retired.
@@ -93,6 +95,7 @@ impl Oracle {
             heard: BTreeMap::new(),
             version: 0,
             greatest_lead: 0,
+            greatest_committed_lead: 0,
             fleet: 0,
             released: 0,
             slow_sensors_not_silent: 0,
@@ -113,6 +116,8 @@ impl Oracle {
         // Roots that have loaded the vault give out no version until it is theirs, and may be lost before that.
         self.version = if state.is_resuming() { self.version } else { answers.version };
         self.greatest_lead = self.greatest_lead.max(answers.time - crate::clock::EPOCH - now);
+        let committed_lead = state.recorded_time().map_or(0, |time| time - crate::clock::EPOCH - now);
+        self.greatest_committed_lead = self.greatest_committed_lead.max(committed_lead);
         self.roll_forward(state);
         for (depot, entry) in state.catalog().depots.iter().enumerate() {
             for (&no, &newest) in &entry.revived {
@@ -188,7 +193,7 @@ impl Oracle {
             retirements: &self.retirements,
             additions: &self.additions,
             must_be_current: demands.current_rows,
-            has_kept_time: self.greatest_lead < 1000,
+            has_kept_time: self.greatest_lead.max(self.greatest_committed_lead) < 1000,
             held_up: demands.held_up,
             slow_to_look_back: demands.slow_to_look_back,
         };
