@@ -157,9 +157,11 @@ fn exports_hold_only_settled_windows_and_a_whole_record() {
 #[test]
 fn an_export_has_a_moved_sensors_past_or_says_which_depot_it_could_not_ask() {
     let mut network = Network::start();
-    network.log("d3", "t3", 1.0);
+    let first = network.log("d3", "t3", 1.0);
     await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
-    network.log("d1", "t3", 2.0);
+    // One that is dated as early as the move is pending until the old depot has been asked, and so is in no export yet.
+    send(&network, "d1", "t3", first + 1, 2.0);
+    network.await_source("d1", "has counted it", |source| source["readings"] == 1);
     let record = run(&network, &["export", "readings", "t3"]);
     assert!(record.lines().map(|line| line.rsplit(',').next().unwrap()).eq(["value", "1", "2"]), "{record}");
     network.kill("d3");

@@ -54,7 +54,7 @@ type Key = (String, i64);
 type Kept = (Time, Reading);
 
 /// A reading that counts, of one of the devices.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Counted {
     pub sensor: String,
     pub value: i64,
@@ -113,6 +113,18 @@ pub fn all_sources(world: &mut World) -> Result<Vec<Source>> {
     Ok(sources)
 }
 
+/// A depot that has yet to hear of a relabel goes on under the old owner. What it has counted stays so, and owners never take turns in a
+/// sensor's time. So a reading that comes later, and is dated before one of those, is the old owner's too. Owners' numbers rise.
+fn with_owner_of_later(
+    (depot, owner, mappings): (usize, usize, i64),
+    reading: &Counted,
+    all: &[Counted],
+) -> (usize, usize, i64) {
+    let had_counted = all.iter().filter(|it| it.sensor == reading.sensor && it.logged_at < reading.logged_at);
+    let next = had_counted.filter(|it| it.place.0 == depot && it.time > reading.time).min_by_key(|it| it.time);
+    (depot, next.map_or(owner, |it| it.place.1.min(owner)), mappings)
+}
+
 /// Call once the network is at rest. `has_branches` says that a disk has been lost or cloned. An operator discards the twins if one broker
 /// `is_shared` for messages without times, and otherwise accepts them.
 pub fn check(world: &mut World, messages: &[Message], has_branches: bool, is_shared: bool) -> Result<()> {
@@ -127,7 +139,7 @@ pub fn check(world: &mut World, messages: &[Message], has_branches: bool, is_sha
         ensure!(source.readings == own.len() as u64, "d{depot} has {} readings, but {source:?}", own.len());
         own.into_iter().for_each(|it| counted.entry((it.sensor.clone(), it.value)).or_default().push(it));
     }
-    let mut sent = BTreeMap::<_, Vec<_>>::new();
+    let (mut sent, all) = (BTreeMap::<_, Vec<_>>::new(), Vec::from_iter(counted.values().flatten().cloned()));
     messages.iter().for_each(|it| sent.entry((it.way.sensor(), it.value)).or_default().push(it));
     for (key, equal) in sent {
         let readings = counted.remove(&key).unwrap_or_default();
@@ -145,7 +157,7 @@ pub fn check(world: &mut World, messages: &[Message], has_branches: bool, is_sha
             // What another disk brings after its sensor has left is passed on.
             let has_waited = has_branches && pending.contains(&key);
             let place = message.place.filter(|_| message.excuses.is_empty() && !has_waited);
-            let is_right = place.is_none_or(|it| it == reading.place);
+            let is_right = place.is_none_or(|it| with_owner_of_later(it, reading, &all) == reading.place);
             ensure!(
                 is_right,
                 "a message counts in the wrong place: that of {times:?} belongs to {place:?}, and is {reading:?}"

@@ -230,6 +230,12 @@ fn undo_a_move_on_a_shared_broker(placings: &[&str], is_mapped: bool) -> [usize;
         until("both have dealt with it", || has_it("d1") && has_it("d2"));
         depot.into_iter().for_each(|depot| place(&network, depot));
     }
+    // Each stay that has ended checks its own pending readings before it is released, so after several moves the depots settle in turn.
+    let sent_at = now();
+    for depot in ["d2", "d1"].into_iter().filter(|_| placings.len() > 1) {
+        network
+            .await_source(depot, "has settled", |it| it["covered_to"].as_i64() > Some(sent_at) && it["pending"] == 0);
+    }
     let time = now() + 10_000;
     let count_at = |depot| {
         let source = network.await_source(depot, "has reported", |it| it["covered_to"].as_i64() > Some(time + 2000));
