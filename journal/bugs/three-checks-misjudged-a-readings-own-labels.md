@@ -29,3 +29,4 @@ That one keeps them, and [owners never take turns in a sensor's time](../labels-
 **Cause.** A move is dated 1.5 s after its request, and a depot can report it sooner. A reading of the present is then from before the move, and is pending. The export leaves it out, and says so.
 
 **Fix.** The test always dates that reading before the move, and waits until it has counted.
+The tests of a moved sensor's archive had the same race, and `a_stay_at_a_depot_that_is_away_is_named_once_the_sensor_has_moved_on` lost it in 2 runs of 12. They now wait until a move has taken effect.

@@ -1,6 +1,16 @@
 //! A moved sensor's record says what any of its depots has yet to archive.
 
+use tiertrack_protocol::timing::MOVE_NOTICE;
+
 use super::*;
+
+/// A depot may report a move before that takes effect, and a reading of the present would then be pending.
+fn move_to(network: &Network, depot: &str, sensors: &str) {
+    let version = applied(network, DEPOTS, sensors);
+    let in_effect_by = now() + MOVE_NOTICE;
+    await_fleet(network, depot, version);
+    crate::common::until("the move has taken effect", || now() > in_effect_by);
+}
 
 /// No reading in the archive shows that the sensor was at `d1`, and `record` and `report` are given no root.
 #[test]
@@ -9,10 +19,10 @@ fn a_stay_at_a_depot_that_is_away_is_named_once_the_sensor_has_moved_on() {
     let relays = network.relay("d1", ["h1", "h2"]);
     archived(&network, "d1", "t1");
     let (first, _) = archived(&network, "d3", "t3");
-    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
+    move_to(&network, "d1", &SENSORS.replace("t3,d3", "t3,d1"));
     relays.iter().for_each(|relay| relay.set(Flow::Cut));
     assert!(send(&network, "d1", "t3", now(), 25.0)["logged_at"].is_i64());
-    await_fleet(&network, "d3", applied(&network, DEPOTS, SENSORS));
+    move_to(&network, "d3", SENSORS);
     let (last, _) = archived(&network, "d3", "t3");
 
     let is_named = remarks(&network, "t3", first, last).contains("What d1 logged");
@@ -35,7 +45,7 @@ fn a_stay_under_new_roots_is_named_while_its_depot_is_away(renew: fn(&mut Networ
     let relays = network.relay("d1", ["h1", "h2"]);
     let (first, _) = archived(&network, "d3", "t3");
     succeeded(network.cli("r1", &["backup", "saved"]));
-    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
+    move_to(&network, "d1", &SENSORS.replace("t3,d3", "t3,d1"));
     archived(&network, "d1", "t3");
     succeeded(network.cli("r1", &["backup", "newer"]));
     renew(&mut network);
@@ -55,7 +65,7 @@ fn a_stay_under_new_roots_is_named_while_its_depot_is_away(renew: fn(&mut Networ
 }
 
 fn move_to_a_third_depot(network: &mut Network) {
-    await_fleet(network, "d2", applied(network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d2")));
+    move_to(network, "d2", &SENSORS.replace("t3,d3", "t3,d2"));
     archived(network, "d2", "t3");
 }
 
@@ -98,7 +108,7 @@ fn a_move_that_is_applied_again_before_restored_roots_have_a_hub_leaves_a_histor
     let sensors = SENSORS.replace("t3,d3", "t3,d1");
     archived(&network, "d3", "t3");
     succeeded(network.cli("r1", &["backup", "saved"]));
-    await_fleet(&network, "d1", applied(&network, DEPOTS, &sensors));
+    move_to(&network, "d1", &sensors);
     archived(&network, "d1", "t3");
     await_past(&network, "d3", "archived_to", now());
     network.kill("d3");
@@ -123,7 +133,7 @@ fn a_depot_that_has_not_heard_of_a_move_is_doubted_until_it_is_retired() {
         let sensors = SENSORS.replace("t3,d3", "t3,d1");
         await_past(&network, "d3", "covered_to", network.log("d3", "t3", 4.0));
         network.kill("d3");
-        await_fleet(&network, "d1", applied(&network, DEPOTS, &sensors));
+        move_to(&network, "d1", &sensors);
         let first = network.log("d1", "t3", 4.0);
         await_past(&network, "d1", "covered_to", first + 1000);
         let last = network.log("d1", "t3", 4.0);
@@ -153,7 +163,7 @@ fn a_depot_that_is_retired_again_after_a_restore_casts_no_doubt_on_later_periods
     applied(&network, &without(DEPOTS, "d3"), &sensors);
     succeeded(network.cli("r1", &["backup", "saved"]));
     network.kill("d3");
-    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t1,d1", "t1,d3")));
+    move_to(&network, "d1", &SENSORS.replace("t1,d1", "t1,d3"));
     let is_doubted = |network: &Network, from, to| report(network, "t1", from, to).contains("or is missing");
     await_past(&network, "d1", "archived_to", now() + 2000);
     restore(&mut network);
@@ -172,7 +182,7 @@ fn an_export_does_not_take_readings_at_an_earlier_depot_for_trimmed_ones() {
     let network = Network::start_with(write_fleet, &QUICK);
     let from = network.log("d3", "t3", 1.0) + 1000;
     await_past(&network, "d3", "covered_to", from);
-    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
+    move_to(&network, "d1", &SENSORS.replace("t3,d3", "t3,d1"));
     let last = network.log("d1", "t3", 2.0);
     for depot in ["d1", "d3"] {
         await_past(&network, depot, "archived_to", last + 1000);
@@ -194,7 +204,7 @@ fn an_export_warns_of_what_a_later_depot_has_trimmed() {
     await_past(&network, "d1", "covered_to", now() + 1000);
     let (day, start) = (86_400_000, now() - 10 * 86_400_000);
     await_past(&network, "d3", "archived_to", send(&network, "d3", "t3", start, 4.0)["logged_at"].as_i64().unwrap());
-    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
+    move_to(&network, "d1", &SENSORS.replace("t3,d3", "t3,d1"));
     // Each batch fills a segment, and is older than the next by more than the day that is kept for `for`.
     for time in [1, 3, 5].map(|days| start + days * day) {
         let kept_at = send(&network, "d1", "t3", time, 25.0)["logged_at"].as_i64();
@@ -238,7 +248,7 @@ fn a_history_has_a_stay_that_began_after_the_backup() {
     let mut network = Network::start_with(write_fleet, &QUICK);
     let (first, _) = archived(&network, "d3", "t3");
     succeeded(network.cli("r1", &["backup", "saved"]));
-    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
+    move_to(&network, "d1", &SENSORS.replace("t3,d3", "t3,d1"));
     let warm = now() + 1500;
     await_past(&network, "d1", "archived_to", send(&network, "d1", "t3", warm, 25.0)["logged_at"].as_i64().unwrap());
     network.kill("d1");
@@ -254,7 +264,7 @@ fn a_history_has_a_stay_that_began_after_the_backup() {
 fn with_no_archive_a_history_is_incomplete_from_before_its_sensor_moved() {
     let network = Network::start_with(write_fleet, &["--no-archive"]);
     let first = network.log("d3", "t3", 25.0);
-    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
+    move_to(&network, "d1", &SENSORS.replace("t3,d3", "t3,d1"));
     let last = network.log("d1", "t3", 4.0);
     assert_eq!(history(&network, "t3", first - MINUTE, last + 1)["incomplete"], true);
     assert_eq!(history(&network, "t3", last - 1, last + 1)["incomplete"], Value::Null);
