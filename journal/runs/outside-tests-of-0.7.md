@@ -1,6 +1,6 @@
 # The outside tests of 0.7
 
-Each was made by someone who had not written the code, on unchanged programs, as separate processes. A find had to repeat, and to pass with its trigger left out. The goal was under two finds for each test, and none met it.
+Each was made by someone who had not written the code, on unchanged programs, as separate processes. A find had to repeat, and to pass with its trigger left out. The goal was under two finds for each test, and none has met it.
 [The bugs](../bugs/README.md) have each that was fixed, and [the known issues](../../docs/known-issues/README.md) the rest.
 
 | Test | Of | Finds | Of those, with no fault |
@@ -9,6 +9,9 @@ Each was made by someone who had not written the code, on unchanged programs, as
 | [The operator's tools](#the-operators-tools) | 0.6.0 | 5 | 2 |
 | [A record of the core](#a-record-of-the-core) | 0.6.0 | 7 | 0 |
 | [The first fixes](#the-first-fixes) | A build with those | 6, of which 3 were new in whole or in part | 6 |
+| [The fixes of labels and rows](#the-fixes-of-labels-and-rows) | A later build | 6, all new | 3 |
+| [The fixes of MQTT](#two-tests-that-had-not-ended) | A later build | 2 so far, both new | 0 |
+| [The fixes of records and upgrades](#two-tests-that-had-not-ended) | A later build | 2 so far, both new | 2 |
 
 ## Clients and connectors
 
@@ -129,3 +132,42 @@ One record of 55 s under kills, pauses and cuts: 1,522 retried messages counted 
 - By reading: a depot of 0.6.0 may take the new claim of a device for a series alone. After a restore from before the reader's token was made, nothing makes another until `up` restarts.
 
 **Not tried.** Thin runs and their escalation against an Alertmanager, the paced siren, the third root's clock in new ways, and the size of the first report after a shuffled outage.
+
+## The fixes of labels and rows
+
+**Method.** It read the changes, and ran six drivers on one root and one hub, with few seeds and small fleets. Each find passes under 0.6.0.
+
+**Finds.** After a new limit, a late excursion of a sensor with a `period` was missed, a false one stayed, and a slow sensor's thaw sounded no siren. One reading that was dated ahead froze a sensor's labels.
+A third depot's outage held up thaws, and stranded an upload. Depots that returned in turn raised a false `too_late`.
+
+**What held.** One story on time, lagging, uploaded and shuffled, through kills, a wiped disk and an upgrade: ten queries always agreed. 348 excursions and their defrosts, in six orders, against its own model.
+A debt of 140 s with relabels unsettled no row. Under random moves each reading counted once, but slowly. Syncs of 12 s restarted no node.
+
+**Its second reading,** by reading alone:
+
+| Replaced | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The simulator's `receipts.rs` and `truth.rs`, the checker's `give_own_labels`, and the outside check's `_has_own_labels` | Yes, by the new promise | Nearly. **Each copies the product's clamp** to the neighbours, and so blesses the frozen labels |
+| `oracle/edits.rs`, `verdicts.rs`, `is_alike`, `late.rs`, and three tests of real processes | Yes | Yes, or stricter |
+| `true_runs.rs`, of an old image | **Not shown** | **No.** Its input was changed with its answer, so a late reading that leaves the extremes alone is no longer tested |
+| `pending.rs`, of a third depot | It demanded the old design, which had merits | Yes, for the new one |
+| `none_is_lost_if…` | No | **Weaker.** It no longer passes readings on, so its name is untrue |
+| `rows/members.rs`, `settled.rs` | Yes. It copied the product | Stricter on settling, and looser on `covered_to` where it says so. **It takes `lacks` on trust** |
+| `is_of_old_image` | The exemption is fair | **Too wide.** After any rebase it also excuses ordinary backdated readings |
+| `alarms/rows/tests.rs`, `revivals.rs`, `signs.rs` | Their interface changed | Yes, but only the simulator now tests what "finished" means |
+| The new `on_time_or_late.rs` | | It left out `period`, where two finds were |
+
+**Leads.**
+- A share whose disk waits in state `S` would count as stuck, and restart its node. That restart fails once the program's file has been replaced.
+- A thaw that spans a change of limit, with each side shorter than `for`, is no longer listed when it is uploaded late. That is as on time, and as documented.
+- A slow sensor is absent from `latest` after any relabel, so alarms over `latest` are blind to it. That is documented.
+- The false `too_late` for `below` on counts, and with a gateway that lags steadily.
+
+**Not tried.** The vault's threads, restores during a debt, three roots, stalls of over 300 s, and stalls at scale.
+
+## Two tests that had not ended
+
+Only their finds were in when this was written.
+
+- **MQTT,** with a real Mosquitto. A long queue dropped live messages at QoS 0, and a steady fridge's new messages waited as twins.
+- **Records and upgrades.** Many downloads made whole records get 409. A root of 0.6.0 could not start on the unit that the guide's second step installed.
