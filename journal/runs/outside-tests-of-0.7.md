@@ -10,8 +10,8 @@ Each was made by someone who had not written the code, on unchanged programs, as
 | [A record of the core](#a-record-of-the-core) | 0.6.0 | 7 | 0 |
 | [The first fixes](#the-first-fixes) | A build with those | 6, of which 3 were new in whole or in part | 6 |
 | [The fixes of labels and rows](#the-fixes-of-labels-and-rows) | A later build | 6, all new | 3 |
-| [The fixes of MQTT](#two-tests-that-had-not-ended) | A later build | 2 so far, both new | 0 |
-| [The fixes of records and upgrades](#two-tests-that-had-not-ended) | A later build | 2 so far, both new | 2 |
+| [The fixes of MQTT](#two-tests-that-had-not-ended) | A later build | 3 so far, all new | 0 |
+| [The fixes of records and upgrades](#two-tests-that-had-not-ended) | A later build | 3 so far, all new | 2 |
 
 ## Clients and connectors
 
@@ -169,5 +169,5 @@ A debt of 140 s with relabels unsettled no row. Under random moves each reading 
 
 Only their finds were in when this was written.
 
-- **MQTT,** with a real Mosquitto. A long queue dropped live messages at QoS 0, and a steady fridge's new messages waited as twins.
-- **Records and upgrades.** Many downloads made whole records get 409. A root of 0.6.0 could not start on the unit that the guide's second step installed.
+- **MQTT,** with a real Mosquitto. A long queue dropped live messages at QoS 0, a steady fridge's new messages waited as twins, and a retired depot never left a steady broker.
+- **Records and upgrades.** Many downloads made whole records get 409, and so did a depot that was off while its hub was down. A root of 0.6.0 could not start on the unit that the guide's second step installed.
