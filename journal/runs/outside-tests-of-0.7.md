@@ -10,8 +10,8 @@ Each was made by someone who had not written the code, on unchanged programs, as
 | [A record of the core](#a-record-of-the-core) | 0.6.0 | 7 | 0 |
 | [The first fixes](#the-first-fixes) | A build with those | 6, of which 3 were new in whole or in part | 6 |
 | [The fixes of labels and rows](#the-fixes-of-labels-and-rows) | A later build | 6, all new | 3 |
-| [The fixes of MQTT](#two-tests-that-had-not-ended) | A later build | 3 so far, all new | 0 |
-| [The fixes of records and upgrades](#two-tests-that-had-not-ended) | A later build | 3 so far, all new | 2 |
+| [The fixes of MQTT](#the-fixes-of-mqtt) | A later build | 4, all new in whole or in part | 0 |
+| [The fixes of records and upgrades](#the-fixes-of-records-and-upgrades) | A later build | 4 so far, of which 3 were new | 3 |
 
 ## Clients and connectors
 
@@ -165,9 +165,33 @@ A debt of 140 s with relabels unsettled no row. Under random moves each reading 
 
 **Not tried.** The vault's threads, restores during a debt, three roots, stalls of over 300 s, and stalls at scale.
 
-## Two tests that had not ended
+## The fixes of MQTT
 
-Only their finds were in when this was written.
+**Method.** It read the changes to MQTT, kept messages and hubs' copies, and ran them with a real Mosquitto beside 0.6.0. Its checker compares totals, so a loss and a double could cancel.
 
-- **MQTT,** with a real Mosquitto. A long queue dropped live messages at QoS 0, a steady fridge's new messages waited as twins, and a retired depot never left a steady broker.
-- **Records and upgrades.** Many downloads made whole records get 409, and so did a depot that was off while its hub was down. A root of 0.6.0 could not start on the unit that the guide's second step installed.
+**Finds.** A long queue dropped live messages at QoS 0. One overflow made Mosquitto pass for a broker that reuses ids. A steady fridge's new messages waited as twins, and a retired depot never left a steady broker.
+
+**What held,** in one run each. Seven earlier finds stayed fixed. 140,000 equal messages through three kills. Queues of 70,000 through kills, moves and a retirement. A real crash of the broker made exactly its 300 repeats twins.
+The inbox under clocks that were true, fast and slow. Five hubs wiped in turn, with the archive on.
+
+**Its second reading,** by reading alone:
+
+| Replaced | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The test of a queued reading of a retired sensor, and three in `repeats.rs` | Yes, or no longer wanted | Yes, but none checks the reason for waiting, and the case "unmarked, same id and bytes" is lost |
+| The known issue of ten minutes | It asserted the bug | As strict. It does not show that anything waited, and runs no shared broker |
+| The oracle's `is_owed` | Too lax | Stricter |
+| Its `may_wait` | Needed | **Wider than the guide.** A timed reading that is stuck as pending passes, and so do any number of twins at a shared broker |
+| Its `may_have_twin` | Needed | **Laxer.** One flagged message exempts the twins of all equal ones, and a false twin is accepted and passes |
+| Its `BrokerCrashed` | | Still unbounded, so the seeds would not notice that fix being undone |
+
+**Leads.**
+- After a lost disk, queued messages of a sensor that was retired earlier are pending. Seen once.
+- Passing on ran at 100 to 150 readings a second, so queues of 35,000 moved readings were not seen to their end.
+- A depot that 0.6.0 retired, and that is then upgraded, should take its broker's old queue.
+- A shared broker over ten minutes after a release, a recall from a watcher that has an abandoned branch, and a far broker's cost of sending its queue again.
+
+## The fixes of records and upgrades
+
+Only its finds were in when this was written. Whole records got 409 after many downloads, and for a depot that was off while its hub was down. A report denied a new logger's upload.
+A root of 0.6.0 could not start on the unit that the guide's second step installed.
