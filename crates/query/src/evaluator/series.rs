@@ -7,7 +7,7 @@ use std::ops::{ControlFlow, Deref, Range};
 
 use super::latest::admitted;
 use crate::{
-    Floor, Gap, Log, Logged, Predicate, Reading, Record, RecordVisitor, Relabels, Replayed, RuleTerms, Sample,
+    Floor, Gap, Heard, Log, Logged, Predicate, Reading, Record, RecordVisitor, Relabels, Replayed, RuleTerms, Sample,
     SensorNo, Time, gap_in, is_gone,
 };
 
@@ -69,6 +69,15 @@ impl<'a> Series<'a> {
             Err(error) if is_gone(&error) => Ok(Some(heard_at)),
             newest => Ok(Some(newest?.map_or(heard_at, |it| it.time.max(heard_at)))),
         }
+    }
+
+    /// When the log heard of the number that follows this one in the stay, if it had and still knows that.
+    pub fn relabelled_at(&self, sensor: SensorNo) -> Option<Time> {
+        let next = *self.stay.iter().find(|&&no| no > sensor)?;
+        let has_next = |heard: Heard| heard.sensors > next.into();
+        let tip = self.log.tip();
+        let pair = tip.facts.heard.windows(2).rfind(|pair| !has_next(pair[0].1) && has_next(pair[1].1))?;
+        Some(pair[1].0).filter(|&at| at <= self.logged_by)
     }
 
     fn note(&self, found: io::Result<Option<Numbered>>) -> io::Result<Option<Numbered>> {

@@ -96,6 +96,7 @@ mod unlisted_runs;
 mod unsettled;
 mod unsigned;
 mod uplink_status;
+mod values_before_a_relabel;
 mod vault_costs;
 
 use std::collections::BTreeMap;

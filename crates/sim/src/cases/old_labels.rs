@@ -16,10 +16,10 @@ use crate::roster::Node;
 use crate::trial::come_to_rest;
 use crate::world::World;
 
-const RELABEL: Action = Action::Relabel { depot: 1, sensor: 0 };
+pub(super) const RELABEL: Action = Action::Relabel { depot: 1, sensor: 0 };
 
 /// It reads the labels that the first sensor began with, so that a change of either cuts a run.
-fn put_rule(world: &mut World, held_for: Millis) {
+pub(super) fn put_rule(world: &mut World, held_for: Millis) {
     let labels = &world.plan.roster.depots[1].sensors[0].labels;
     let own =
         Condition::And([Condition::Is(Column::Kind, labels.kind), Condition::Is(Column::Region, labels.region)].into());

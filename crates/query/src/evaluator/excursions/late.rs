@@ -105,13 +105,18 @@ impl Track {
             run.is_confirmed = matches!(proof, Proof::Sure | Proof::Thin | Proof::ThinBy(_));
             self.is_in_doubt |= !run.is_confirmed;
         }
+        // No value stands past a relabel that cuts its run.
+        let cut_at = self.run().and_then(|run| series.relabelled_at(self.sensor).filter(|&at| run.last.time <= at));
+        let has_lasted = cut_at.is_none_or(|at| self.due_by(monitor, at).is_some());
         if self.due_by(monitor, now).is_some()
             && let Some(run) = &mut self.run
         {
             // It may be listed already, and have been cut since.
             let stage = Stage::Found { start: run.first.time, end: RunEnd::Open };
             run.is_confirmed = true;
-            self.emit(monitor, now, stage, events);
+            if has_lasted {
+                self.emit(monitor, now, stage, events);
+            }
         }
         Ok(())
     }

@@ -298,6 +298,13 @@ impl<'a> Reader<'a> {
         runs
     }
 
+    /// When the log heard of the relabel that cuts a run, given the time of its last reading. A value stands until then, and no longer.
+    fn relabel_that_cuts(&self, last: Time, end: RunEnd) -> Option<Time> {
+        let may_be_cut = matches!(end, RunEnd::Open | RunEnd::Cut(_)) && self.has_ever_had_a_period();
+        let at = may_be_cut.then(|| self.series.relabelled_at(self.track.sensor))??;
+        (last..=self.last).contains(&at).then_some(at)
+    }
+
     fn run(
         &self,
         points: &[&Point],
@@ -307,13 +314,22 @@ impl<'a> Reader<'a> {
         let (terms, now) = (self.monitor.terms, self.series.logged_by);
         let counts_ender = matches!(end, RunEnd::At(_)) && self.monitor.has_period(self.track.sensor, now, now);
         let readings = || points.iter().map(|it| it.reading);
-        let timed = Vec::from_iter(readings().chain(ender.filter(|_| counts_ender)));
+        let relabelled_at = self.relabel_that_cuts(points[points.len() - 1].reading.time, end);
+        let stood_to = relabelled_at.filter(|&at| self.monitor.has_period(self.track.sensor, at - 1, at - 1));
+        let stood_to = stood_to.map(|at| Logged { logged_at: at, time: at.min(end.time().unwrap_or(at)), value: 0 });
+        let timed = readings().chain(ender.filter(|_| counts_ender)).map(|it| it.logged);
+        let timed = Vec::from_iter(timed.chain(stood_to));
         let (first, last) = (timed[0], timed[timed.len() - 1]);
         let longest_step = timed.windows(2).map(|pair| pair[1].time - pair[0].time).max().unwrap_or(0);
         let shortfall = terms.held_for - (last.time - first.time - longest_step);
-        let has_stood = || {
-            let first = Logged { logged_at: readings().map(|it| it.logged_at).fold(now, Time::min), ..first.logged };
-            end == RunEnd::Open && self.monitor.confirms(self.track.sensor, (first, last.logged), now)
+        let may_have_stood = || {
+            let first = Logged { logged_at: readings().map(|it| it.logged_at).fold(now, Time::min), ..first };
+            let (last, by) = (points[points.len() - 1].reading.logged, relabelled_at.unwrap_or(now));
+            match end {
+                RunEnd::Cut(_) if relabelled_at.is_none() => self.has_ever_had_a_period(),
+                RunEnd::Open | RunEnd::Cut(_) => self.monitor.confirms(self.track.sensor, (first, last), by),
+                RunEnd::At(_) | RunEnd::After(_) => false,
+            }
         };
         let proof = if last.time - first.time >= terms.held_for {
             match timed.iter().any(|it| Some(it.logged_at) > terms.since) {
@@ -322,7 +338,7 @@ impl<'a> Reader<'a> {
                 true => Proof::Sure,
                 false => Proof::IfListed,
             }
-        } else if has_stood() || matches!(end, RunEnd::Cut(_)) && self.has_ever_had_a_period() {
+        } else if may_have_stood() {
             Proof::IfListed
         } else {
             may_be_longer.then_some(Proof::IfLonger)?
