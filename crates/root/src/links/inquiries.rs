@@ -45,7 +45,7 @@ impl PendingInquiry {
         let mut awaited: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
         let tails = Tails::of(state, inquiry);
         for depot in tails.depots() {
-            match state.hub_with_copy(depot) {
+            match state.hubs_to_search(depot).first().copied() {
                 Some(hub) => awaited.entry(hub).or_default().push(depot),
                 None => responses.missing.push(depot),
             }

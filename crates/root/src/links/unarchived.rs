@@ -1,10 +1,10 @@
-//! Which parts of which logs may have readings that a reader of the archive has missed, and which hubs can look.
+//! Which parts of which logs may have readings that a reader of the archive has missed.
 
 use std::collections::BTreeMap;
 
 use tiertrack_protocol::inquiry::{Inquiry, Sample};
 use tiertrack_protocol::unarchived::{DepotRead, Tail, Unarchived, UnarchivedReadings, UnknownTail};
-use tiertrack_query::{DepotId, HubId};
+use tiertrack_query::DepotId;
 
 use crate::State;
 
@@ -43,13 +43,5 @@ impl Tails {
         let unknown = missing.iter().map(|depot| &self.0[depot]);
         let unknown = unknown.map(|tail| UnknownTail { depot: tail.name.clone(), after: tail.after, to: tail.to });
         Unarchived { found: found.collect(), unknown: unknown.collect() }
-    }
-}
-
-impl State {
-    /// The one that it last reported through. If that is down, its home, or any other, since that may have been a watcher.
-    pub(super) fn hub_with_copy(&self, depot: DepotId) -> Option<HubId> {
-        let usual = self.depots[depot as usize].via.into_iter().chain([self.catalog.depots[depot as usize].home]);
-        usual.chain(0..self.hubs.len() as HubId).find(|&hub| self.hubs[hub as usize].is_up())
     }
 }

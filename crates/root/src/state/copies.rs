@@ -34,7 +34,7 @@ impl State {
     }
 
     /// The same, followed by every other hub that is up. Those can read the archive, and the depot may once have been their guest.
-    pub(super) fn hubs_to_search(&self, depot: DepotId) -> Vec<HubId> {
+    pub(crate) fn hubs_to_search(&self, depot: DepotId) -> Vec<HubId> {
         let first = self.hubs_with_copy(depot);
         let is_other = |hub: &HubId| self.hubs[*hub as usize].is_up() && !first.contains(hub);
         first.iter().copied().chain((0..self.hubs.len() as HubId).filter(is_other)).collect()
