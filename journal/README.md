@@ -25,7 +25,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [How far back a new column speaks](new-columns.md)
 - [The stages of a retirement](retirement-stages.md)
 - [A reading has the labels of its own time](labels-of-its-own-time.md)
-- [An ended rule goes on correcting what it listed](ended-rules-correct.md)
+- [An ended rule goes on correcting what it listed, which was undone](ended-rules-correct.md)
 - [Small causes of lost and misstated readings](small-causes.md)
 - [Maxima over `latest`: merged at the hub, or kept per depot?](extremes.md)
 - [Rows that were held for minutes](held-rows.md)

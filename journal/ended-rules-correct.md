@@ -1,6 +1,11 @@
 # An ended rule goes on correcting what it listed
 
-It stands.
+**It was undone,** and is kept whole as commit 701871fe. It mended nine scripts, and passed the simulator's quick cases and 200 seeds. But the slow sweeps had not been run, and once they were:
+
+- Both `depot_clocks::rules_may_change_*` failed. With a log that is ahead, a run that had ended before a new rule began was listed twice. Neither was traced.
+- Seeds 432, 972, 1183, 1462, 1500, 1837 and 1952 of the first 2,000 misstated an excursion, and so did 2967. Its judge was also stricter, so some may be older bugs.
+
+A run that is listed twice pages twice, and nobody had tried to break the change. Begin again from those two sweeps. What follows describes that commit.
 
 **The problem.** Once a rule was edited or deleted, only the version in force saw late readings, and it guessed what they meant for the earlier one's excursions. It told of runs that were too short for itself, let its own
 spells shorten old explanations, and corrected nothing if the condition differed. Outside tests found eight ways for that to lose a part of a thaw, keep a false figure, page twice or page nobody. None needed a fault.

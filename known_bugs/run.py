@@ -29,6 +29,8 @@ class Case(NamedTuple):
 
 
 ALL = [
+    Case("late_reading_after_a_raised_for_drops_most_of_an_excursion"),
+    Case("plain_upload_leaves_an_excursion_imported_after_an_edit"),
     Case("a_query_edited_in_an_outage_keeps_its_depot_stale", needs=("faketime",)),
     Case("a_sliding_query_keeps_a_depot_stale_after_an_outage", needs=("faketime",)),
     Case("any_edit_during_an_outage_freezes_a_large_depot"),
@@ -37,11 +39,11 @@ ALL = [
     Case("long_queue_drops_live_qos_0", is_quick=True, needs=("mosquitto",)),
     Case("lost_acknowledgements_break_the_traffic_limit", needs=("nft",)),
     Case("many_downloads_make_whole_records_409", is_quick=True),
+    Case("missing_object_of_an_upload_gives_200"),
     Case("move_in_mid_backlog_leaves_an_excursion_too_long", is_quick=True),
     Case("new_messages_wait_as_twins", is_quick=True, needs=("mosquitto",)),
     Case("no_siren_for_a_slow_sensor_after_a_new_limit", is_quick=True),
     Case("note_on_its_way_answers_a_worse_reading", is_quick=True, needs=("prometheus-alertmanager",)),
-    Case("off_depot_and_down_hub_make_whole_records_409", is_quick=True),
     Case("one_future_reading_freezes_the_labels", is_quick=True, needs=("faketime",)),
     Case("partial_return_raises_a_false_too_late", is_quick=True),
     Case("readers_take_what_a_revoked_key_signed", is_quick=True),

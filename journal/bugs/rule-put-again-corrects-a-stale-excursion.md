@@ -9,6 +9,6 @@ So the old excursion was trimmed at the stretch's edge, or shrank to one part. I
 
 **Not chosen.** To leave untrimmed what an earlier version listed mends the start, and still loses the other parts. To restate all of the old excursion needs the depot to know the roots' list.
 
-**Test.** `a_rule_that_is_deleted_and_put_again_has_its_old_excursion_corrected`.
+**Test.** `a_rule_that_is_deleted_and_put_again_leaves_its_old_excursion_as_it_was`.
 
 **Cost.** A late reading that lengthens such a run lists it again, and that pages.

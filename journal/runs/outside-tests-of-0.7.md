@@ -193,5 +193,28 @@ The inbox under clocks that were true, fast and slow. Five hubs wiped in turn, w
 
 ## The fixes of records and upgrades
 
-Only its finds were in when this was written. Whole records got 409 after many downloads, and for a depot that was off while its hub was down. A report denied a new logger's upload.
-A root of 0.6.0 could not start on the unit that the guide's second step installed.
+It read six commits, and ran small networks beside 0.6.0. **It found five bugs,** of which three were regressions in records.
+
+| Find | Since |
+|---|---|
+| A record gives 200 without a late upload whose object is missing. Release 0.6.0 gave 409 | Open |
+| After 30 to 60 requests in a row, whole periods get 409 | Open |
+| A wholly archived depot that is off gets 409 while its hub is down | [Mended](../bugs/record-asked-a-hub-that-had-no-copy.md), while a watcher is up |
+| A root of 0.6.0 cannot start on the new unit | [The guide is mended](../bugs/old-root-could-not-start-on-a-new-unit.md) |
+| A report by label or depot gives 404 for a new logger's upload. So did 0.6.0 | Open |
+
+**What held.** Upgrades by a backup, rolling, and back and up again. The loss of every root's data, old images, and `--trust-disk` on two and three roots. In 130 s of faults, none of 24 replies of 200 lacked a counted reading.
+
+**Leads.**
+- Anything else that uses the spare budget, such as a backlog, should give every whole record 409.
+- `POST /api/v1/unarchived` with a `read_to` of -1 lets any viewer make hubs read a week of copies. `POST /api/v1/limits` takes a customer's other labels on trust.
+- A depot that has followed its hub to a new address ignores `--hub` with the old one, and may be stranded if the hub goes back while it is off.
+- Not tried: S3, ended certificates, the page, `rules test`, `export parquet`, merged objects, and the proof of a cut piece.
+
+## The first draw after the fixes
+
+The first 2,000 seeds had 16 that were late, from 14, and **10 that were more than late, from none.** Seven were of excursions, and two slow sweeps of the simulator failed too, so [the corrections by ended rules](../ended-rules-correct.md) were undone.
+What the next draw still had is in [the list of seeds](../../docs/known-issues/untraced-seeds.md), and has not been traced. The judge of settled rows is new, so nobody knows yet whether 0.6.0 would fail those too.
+
+Three checks were changed late, and have had no second reading: those of [a reading's own labels](../bugs/three-checks-misjudged-a-readings-own-labels.md), of which one no longer bounds a wait at 12 s.
+Nor has `has_kept_time` in the simulator's oracle.

@@ -43,7 +43,6 @@ pub(super) struct Judge<'a, L> {
     /// See [`Depot::can_judge_to`] and [`Depot::takes_readings_to`].
     can_judge_to: Time,
     takes_readings_to: Time,
-    last_rule_end: Option<Time>,
     spread: Spread<'a>,
     /// By name, the last that the batch has added.
     added: HashMap<&'a str, Added>,
@@ -119,7 +118,6 @@ impl<'a, L: Log> Judge<'a, L> {
             fleet,
             can_judge_to,
             takes_readings_to,
-            last_rule_end: depot.last_rule_end(),
             spread,
             added: HashMap::new(),
             late: HashMap::new(),
@@ -215,17 +213,11 @@ impl<'a, L: Log> Judge<'a, L> {
         if let (Position::Unknown(_), Some(_)) = (added.position, pending) {
             return Ok(Verdict::Pending);
         }
-        let follows_the_log = last.is_none_or(|it| !matches!(it.position, Position::Newest));
         let verdict = self.add(name, added)?;
         if let Verdict::Accepted = verdict {
             let is_sent_late = matches!(added.position, Position::Between(..)) && self.is_first_hand();
             self.draft.late.extend(is_sent_late.then_some(sensor));
             self.note_if_backdated(added, keeps_number);
-            if follows_the_log && matches!(added.position, Position::Newest) && Some(time) <= self.last_rule_end {
-                self.draft
-                    .backdated
-                    .extend(self.depot.follows_a_cut_run(added.reading).then_some(added.reading.sensor));
-            }
         }
         Ok(verdict)
     }

@@ -8,7 +8,6 @@ mod archive;
 mod authorship;
 mod deferring;
 mod drill_down;
-mod ended_rules;
 pub mod fetch;
 mod filling;
 mod for_gateways;

@@ -4,7 +4,7 @@
 //! a **round** restates those runs, a slice in each report. What the round meets in its turn is the new debt. A session that ends takes its
 //! round with it, and the next begins again.
 //!
-//! A rule lists runs only up to the report that passes its end. What is still owed then is given up, and shown for good. A later correction can be owed like any.
+//! A rule's runs can be restated only up to the report that passes its end. What is still owed after that is given up, and shown for good.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -14,7 +14,6 @@ use tiertrack_protocol::unread::{OwedRecheck, UnreadRuns};
 use tiertrack_query::{Evaluator, ExcursionEvent, Facts, Gap, Log, Monitor, RuleId, SensorNo, Time, Unread};
 
 use super::Depot;
-use super::ended_rules::may_have_listed;
 use super::holes::REFILLED;
 use super::numbering::Numbering;
 
@@ -98,15 +97,15 @@ impl Stride<'_> {
             let debt = OwedRecheck::of(first, unread.rule, times, to, self.new.time + REFILLED);
             let Some(monitor) = self.monitors().find(|it| it.rule == unread.rule) else { continue };
             let layout = &self.numbering.layout;
-            let has_ended = self.new.is_past_end_of(monitor.terms);
-            let may_be_belated = || monitor.terms.ended_after_arrival(first, &layout.stays, &layout.sensors);
-            if has_ended && (self.passes_end_of(monitor) || may_be_belated()) {
-                it.give_up(debt);
-                it.last_chances.extend(gaps.contains(unread).then_some(to));
-            } else if !has_ended || may_have_listed(monitor.terms, self.facts, unread.from) {
+            if !self.new.is_past_end_of(monitor.terms) {
                 let add = |owed: &mut Option<OwedRecheck>| *owed = Some(owed.map_or(debt, |it| it.merge(debt)));
                 add(&mut owed);
                 it.round.iter_mut().for_each(|round| add(&mut round.met));
+            } else if self.passes_end_of(monitor)
+                || monitor.terms.ended_after_arrival(first, &layout.stays, &layout.sensors)
+            {
+                it.give_up(debt);
+                it.last_chances.extend(gaps.contains(unread).then_some(to));
             }
         }
         it.unread.owed = owed;
@@ -134,7 +133,7 @@ impl Stride<'_> {
         is_last: bool,
         (events, gaps): (&mut Vec<ExcursionEvent>, &mut BTreeSet<Unread>),
     ) -> io::Result<bool> {
-        let monitors = || self.monitors().filter(|it| debt.has_rule(it.rule));
+        let monitors = || self.monitors().filter(|it| debt.has_rule(it.rule) && !self.old.is_past_end_of(it.terms));
         let rules = BTreeSet::<RuleId>::from_iter(monitors().map(|it| it.rule));
         let firsts = monitors().flat_map(|it| &it.sensors).map(|no| self.numbering.relabels.stay(no)[0]);
         let (stays, mut searches) = (BTreeSet::from_iter(firsts.filter(|&no| debt.has_stay(no))), 0);

@@ -17,7 +17,6 @@ use tiertrack_query::{
 use super::archive::Archiver;
 use super::deferring::{Deferral, is_withheld};
 use super::drill_down::DrillDown;
-use super::ended_rules::{explained_anew, restates};
 use super::filling::Owed;
 use super::head_start::{HeadStart, MOST_AT_A_RETURN};
 use super::hearing::rule_ends_after;
@@ -382,9 +381,8 @@ impl Session {
             }
         };
         let has_ended = |event: &ExcursionEvent| ended.get(&event.rule).is_some_and(|&terms| old.is_past_end_of(terms));
-        let is_belated = |event: &ExcursionEvent| has_ended(event) && self.numbering.is_belated(log, facts, event);
-        let is_past_end = |event: &ExcursionEvent| has_ended(event) && !is_belated(event);
-        let is_due = |event: &ExcursionEvent| restates(event.stage) || is_in_time(event) && !is_past_end(event);
+        let is_past_end = |event: &ExcursionEvent| has_ended(event) && !self.numbering.is_belated(log, facts, event);
+        let is_due = |event: &ExcursionEvent| is_in_time(event) && !is_past_end(event);
         for events in [&mut found, &mut own] {
             for event in std::mem::take(events).into_iter().filter_map(up_to_retirement) {
                 if is_due(&event) && !self.evaluator.is_refuted(log, layout, &event)? {
@@ -394,13 +392,9 @@ impl Session {
         }
         if old.looking_back.is_some() {
             let owner = |event: &ExcursionEvent| self.evaluator.owner_of(layout, event);
-            // What an ended rule lists must not be folded into what it only corrects.
-            let (listing, correcting): (Vec<_>, Vec<_>) = std::mem::take(&mut found).into_iter().partition(is_in_time);
-            for part in [listing, correcting] {
-                let mut part = as_repeatable(part, |event| (event.rule, owner(event)));
-                let restated = restated_afresh(log, (layout, &self.numbering.relabels), &mut part, owner)?;
-                found.extend(part.into_iter().chain(restated));
-            }
+            found = as_repeatable(found, |event| (event.rule, owner(event)));
+            let restated = restated_afresh(log, (layout, &self.numbering.relabels), &mut found, owner)?;
+            found.extend(restated);
         }
         let at_root =
             |event: ExcursionEvent| Some(ExcursionEvent { sensor: self.numbering.at_root(event.sensor)?, ..event });
@@ -408,9 +402,8 @@ impl Session {
         let mut explained =
             explain(log, (layout, &self.numbering.relabels), (old.time, self.evaluator.time()), &found)?;
         explained.extend(explain_again(log, (layout, &self.numbering.relabels), self.evaluator.time(), unexplained)?);
-        let corrected = explained_anew(&ended, facts, &explained);
-        explained.retain(|event| corrected.contains(&event.rule) || !is_past_end(event));
-        Ok(marked([found, explained].concat(), Stage::Belated, is_belated).into_iter().filter_map(at_root).collect())
+        explained.retain(|event| !is_past_end(event));
+        Ok(marked([found, explained].concat(), Stage::Belated, has_ended).into_iter().filter_map(at_root).collect())
     }
 
     /// Moves towards `to`, but not past `limit`. If that needs a gap which may yet be filled, it stays where it is and returns the gap.

@@ -301,7 +301,7 @@ impl Predicate {
         self.0.cuts.is_empty() && self.0.first.cuts.is_empty() && self.0.first.first == Term::value_if(holds)
     }
 
-    pub fn reads_previous(&self) -> bool {
+    pub(crate) fn reads_previous(&self) -> bool {
         self.0.levels().any(|strip| !strip.cuts.is_empty()) || self.formulas().any(Formula::reads_previous)
     }
 

@@ -103,8 +103,8 @@ pub enum Record {
     TakenUnder { fleet: Version, readings: u32 },
     /// A note that someone wrote on an excursion here, in JSON that only the depot reads. No value depends on it.
     Note(Box<str>),
-    /// Readings follow it at its log time that are from before this number was retired, or a rule ended. The roots have cut its run there, so
-    /// the rules take those readings as late, though they may be in order. No value depends on it.
+    /// Readings follow it at its log time that are from before this number was retired. The roots have cut its runs, so the rules take
+    /// those readings as late, though they may be in order. No value depends on it.
     Backdated(SensorNo),
 }
 

@@ -3,7 +3,7 @@
 //! No clock says where a rule falls in a depot's log, since any may be wrong. It **starts at the root's cursor** for that depot, as what
 //! is logged after a request cannot have been covered before it. It **ends where the depot hears** of its end. So it errs only by
 //! listing too much, and by no more than that depot's coverage trailed. An ended rule stays in the catalog until every depot has
-//! reported up to there, and for longer at those where late readings may yet correct what it has listed.
+//! reported up to there.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -86,7 +86,7 @@ pub struct ExcursionRule {
     pub(crate) pinned: Option<Shared<Pinned>>,
     /// By depot, how far it was covered when the rule was made. One that has joined since has logged nothing before that.
     starts: Shared<Vec<Time>>,
-    /// Once it waits for no depot in the fleet, those that have yet to report to its end or have its excursions. No other is given it.
+    /// Once only some depots have yet to report to its end, and none of them can be waited for, those depots. No other is given it.
     kept_for: BTreeSet<DepotId>,
 }
 
@@ -207,8 +207,7 @@ impl ExcursionRule {
             && !depot.revived.contains_key(&sensor)
     }
 
-    /// Whether that depot is still given it.
-    pub fn is_for(&self, depot: DepotId) -> bool {
+    fn is_for(&self, depot: DepotId) -> bool {
         self.kept_for.is_empty() || self.kept_for.contains(&depot)
     }
 }
@@ -315,23 +314,17 @@ impl Catalog {
     }
 
     /// Forgets the ended rules that no depot has anything more to say about. One that `has_left` the fleet is not waited for, but may yet
-    /// come back with what it `owes`. A rule is also kept for the depots where it `corrects`. Layouts must be compiled again afterwards.
-    pub fn retire_rules(
-        &mut self,
-        owes: impl Fn(DepotId, RuleTerms) -> bool,
-        has_left: impl Fn(DepotId) -> bool,
-        corrects: &BTreeMap<RuleId, BTreeSet<DepotId>>,
-    ) {
+    /// come back with what it `owes`. Layouts must be compiled again afterwards.
+    pub fn retire_rules(&mut self, owes: impl Fn(DepotId, RuleTerms) -> bool, has_left: impl Fn(DepotId) -> bool) {
         let depots = &self.depots;
-        self.rules.by_id.retain(|rule_id, rule| {
+        self.rules.by_id.retain(|_, rule| {
             let owing = (0..depots.len() as DepotId).filter(|&id| rule.is_for(id) && owes(id, rule.terms));
             if rule.is_in_force() || !owing.clone().all(&has_left) {
                 return true;
             }
             let has_sensors =
                 |depot: &DepotEntry| (0..depot.sensors.len()).any(|no| !rule.leaves_out(depot, no as SensorNo));
-            let correcting = corrects.get(rule_id).into_iter().flatten().copied().filter(|&id| rule.is_for(id));
-            rule.kept_for = owing.filter(|&id| has_sensors(&depots[id as usize])).chain(correcting).collect();
+            rule.kept_for = owing.filter(|&id| has_sensors(&depots[id as usize])).collect();
             !rule.kept_for.is_empty()
         });
     }

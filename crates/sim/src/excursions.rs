@@ -19,7 +19,7 @@ use tiertrack_protocol::unread::UnreadRuns;
 use tiertrack_query::{DepotId, Millis, RuleId, RuleTerms, Time, Version};
 use tiertrack_root::State;
 
-use self::disorder::{Listing, Shown, Unread};
+use self::disorder::{Heirs, Listing, Shown, Unread};
 pub use self::rule::Rule;
 use super::clock::Instant;
 use super::gap::Gaps;
@@ -84,8 +84,6 @@ struct Trail {
     /// Where the rule begins and ends in this depot's log.
     since: Option<Time>,
     until: Option<Time>,
-    /// Where the log heard of that end. Readings that are dated up to then go on correcting its excursions.
-    end_heard_at: Option<Time>,
     end: Option<RuleEnd>,
     /// The rule has ended, and the root does not give it to this depot. So it must be for none of the sensors that there were.
     is_dropped: bool,
@@ -307,11 +305,17 @@ impl Excursions {
                 listed[id.rule as usize].remove(&(id.sensor.into(), id.start));
                 self.rulings[id.rule as usize].judge_belated(id, it.extent(id), scene)?;
             }
+            let rules = Vec::from_iter(self.rulings.iter().map(|it| (it.name.clone(), it.rule.condition.clone())));
             for (((ruling, listed), twins), id) in self.rulings.iter_mut().zip(listed).zip(&twins).zip(0..) {
                 ruling.trails.resize_with(depots.max(ruling.trails.len()), Trail::default);
+                let mut heirs = rules[id as usize + 1..].iter().filter(|it| it.0 == ruling.name).peekable();
+                let heirs = Heirs {
+                    exist: heirs.peek().is_some(),
+                    share_condition: heirs.any(|it| it.1 == ruling.rule.condition),
+                };
                 let outcome = ruling.place(id, depot, state, scene).and_then(|()| ruling.follow(depot, cursor, scene));
                 let outcome = outcome.and_then(|()| {
-                    ruling.judge(depot, (listed, twins), scene, &mut self.tallies[depot], &mut self.gaps)
+                    ruling.judge(depot, (listed, twins, heirs), scene, &mut self.tallies[depot], &mut self.gaps)
                 });
                 outcome.with_context(|| {
                     format!("d{depot}, {:?} from {:?} to {:?}", ruling.rule.text(), ruling.since, ruling.until)
@@ -376,7 +380,6 @@ impl Ruling {
                     end.check_place(truth, until, own.any(|it| it.is_periodic && it.sensors.iter().any(works)))?;
                 }
                 trail.until = until;
-                trail.end_heard_at = until.map(|until| truth.heard_of(ended).map_or(until, |at| at.min(until)));
             }
             ensure!(
                 !scene.is_at_rest || trail.is_dropped || trail.until.is_some() || scene.roster.depots[depot].retired,
@@ -398,7 +401,7 @@ impl Ruling {
 
     /// Likewise, the log that it still owes a recheck for. That may only have been slow to come, but a disk must have lacked it and asked for it.
     fn owed_to(&self, depot: usize, scene: &Scene) -> Option<Time> {
-        let owed = self.trails[depot].unread.owed;
+        let owed = self.trails[depot].unread.owed.filter(|_| self.trails[depot].until.is_none());
         owed.map(|it| it.lacks).min(scene.truths[depot].events.sought_to)
     }
 

@@ -146,10 +146,9 @@ impl World {
                 let spells = spells.or_insert_with(|| unless.spells(labels, entry, truth, logged_by));
                 unless.until(spells, start)
             };
-            // Nothing is said of an excursion again once its stay has ended, or its rule has been forgotten.
-            let is_followed = state.catalog().rules.get(id.rule).is_some();
+            // Nothing is said of an excursion again once its rule or its stay has ended.
             let broke_at = truth.breaks.iter().map(|it| it.0).filter(|&at| it.end.is_some() && at >= start);
-            let ended_at = self.oracle.excursions.end_of_rule(id.rule, id.depot as usize).filter(|_| !is_followed);
+            let ended_at = self.oracle.excursions.end_of_rule(id.rule, id.depot as usize);
             let due = due_by(truth.covered_to);
             let most = broke_at.chain(ended_at).map(due_by).fold(due, Option::max);
             ensure!(
@@ -160,7 +159,8 @@ impl World {
             // What a depot has said is not said again when a period changes, and it can explain only by the log that it has.
             let has_whole_log =
                 truth.breaks.is_empty() && truth.events.trimmed_to.is_none() && truth.events.damage.is_empty();
-            if has_whole_log && is_followed && entry.sensors.iter().all(|it| it.profiles.is_empty()) {
+            let is_in_force = state.catalog().rules.get(id.rule).is_some_and(|rule| rule.is_in_force());
+            if has_whole_log && is_in_force && entry.sensors.iter().all(|it| it.profiles.is_empty()) {
                 let lacked_log = || truth.reports().iter().any(|it| it.cursor.time == truth.covered_to && it.lacks_log);
                 ensure!(
                     until == due || until < due && lacked_log(),

@@ -106,7 +106,7 @@ impl Histories {
 /// A catalog's bytes, without the ended rules, which each set of roots keeps only until its depots have reported under them.
 pub fn lasting(catalog: &Catalog) -> Vec<u8> {
     let mut catalog = catalog.clone();
-    catalog.retire_rules(|_, _| false, |_| true, &Default::default());
+    catalog.retire_rules(|_, _| false, |_| true);
     postcard::to_stdvec(&catalog).expect("a catalog can be serialised")
 }
 

@@ -271,10 +271,7 @@ impl World {
         let ours = BTreeMap::from_iter(listing.excursions().map(|it| (&it.id, shown(it.extent, it.is_explained))));
         let theirs = at_root.iter().map(|(text, (id, it))| (text, shown(it.extent(*id), it.is_explained)));
         let theirs = BTreeMap::from_iter(theirs);
-        let twice = || {
-            Vec::from_iter(listing.excursions().filter(|a| listing.excursions().filter(|b| a.id == b.id).count() > 1))
-        };
-        ensure!(ours.len() == listing.excursions().count(), "a depot has two excursions under one id: {:?}", twice());
+        ensure!(ours.len() == listing.excursions().count(), "a depot has two excursions under one id");
         if let Some(id) = ours.keys().chain(theirs.keys()).find(|&id| ours.get(id) != theirs.get(id)) {
             bail!("a depot's list is not the roots': {id} is {:?}, not {:?}", ours.get(id), theirs.get(id));
         }

@@ -213,16 +213,6 @@ impl DepotTruth {
         ends.map(|cursor| cursor.time).fold(self.covered_to, Time::min)
     }
 
-    /// The log time at which the covered log first heard of a version of the catalog, or of a later one.
-    pub fn heard_of(&self, version: Version) -> Option<Time> {
-        let lines = self.log.iter().rev().filter_map(|it| self.events.written.get(it.1));
-        let heard = lines.filter_map(|it| match it.record {
-            Err(Record::Heard(heard)) => Some((it.logged_at, heard.version)),
-            _ => None,
-        });
-        heard.take_while(|it| it.1 >= version).last().map(|it| it.0)
-    }
-
     /// The version of the fleet under which it was covered to `time`.
     pub fn version_at(&self, time: Time) -> Version {
         self.versions.iter().rfind(|first| first.time <= time).map_or(0, |first| first.fleet)

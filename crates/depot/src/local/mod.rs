@@ -252,10 +252,7 @@ impl LocalExcursions {
         let has_more = time < to || follower.has_newcomers();
         for news in News::of(events) {
             let event = *news.first();
-            // An ended rule's correction may change nothing here, and yet date a cut otherwise at the roots.
-            let corrects = matches!(news, News::Restatement(_)) && depot.end_of_rule_before(&event).is_some();
-            let is_belated = depot.numbering.is_belated(&depot.log, &depot.log.tip().facts, &event);
-            if corrects || is_belated || event.stage == Stage::History {
+            if depot.numbering.is_belated(&depot.log, &depot.log.tip().facts, &event) || event.stage == Stage::History {
                 self.comparing.await_event(depot.numbering.relabels.stay(&event.sensor)[0], event.at);
             }
             let is_of_new_rule = !progress.rules.contains(&event.rule);

@@ -164,22 +164,15 @@ impl<L: Log> Depot<L> {
     }
 
     /// Whether an event's rule or its sensor had ended by then.
-    fn is_past_its_end(&self, event: &ExcursionEvent) -> bool {
-        self.end_of_rule_before(event).is_some() || self.is_past_its_sensor(event)
-    }
-
-    pub(super) fn end_of_rule_before(&self, event: &ExcursionEvent) -> Option<Time> {
-        self.ends_of(event.rule, event.sensor)[0].filter(|&end| end < event.at)
-    }
-
-    fn is_past_its_sensor(&self, &ExcursionEvent { rule, sensor, at, stage, .. }: &ExcursionEvent) -> bool {
+    fn is_past_its_end(&self, &ExcursionEvent { rule, sensor, at, stage, .. }: &ExcursionEvent) -> bool {
+        let [rule_end, retirement] = self.ends_of(rule, sensor).map(|end| end.is_some_and(|end| end < at));
         // A period can confirm a run with no new reading, and so even after its sensor has been retired.
         let has_read = || {
             let (tip, stay) = (self.log.tip(), self.numbering.relabels.stay(&sensor));
             let last = |no: &SensorNo| tip.last_of(*no).map(|it| it.logged_at).max(tip.facts.late.get(no).copied());
             stay.iter().any(|no| last(no) >= Some(at)) && !matches!(stage, Stage::Cut(_))
         };
-        self.ends_of(rule, sensor)[1].is_some_and(|end| end < at) && !has_read()
+        rule_end || retirement && !has_read()
     }
 }
 
@@ -267,7 +260,7 @@ impl Record {
                         }
                     });
                 let earlier = self
-                    .under_unfollowed_versions(depot, &event)
+                    .under_ended_versions(depot, &event)
                     .into_iter()
                     .zip(stage.for_earlier_versions().into_iter().cycle());
                 let mut has_changed = false;
@@ -350,9 +343,7 @@ impl Record {
         let numbering = Some(&depot.numbering).filter(|_| !self.0.contains_key(&key))?;
         let rule = numbering.layout.site.rule(rule_id)?.clone();
         let is_same_run = |(key, it): &(&Key, &LocalExcursion)| {
-            // An ended rule may split off a run that a later one has listed.
-            let is_earlier = key.1 <= rule_id || !it.may_repeat && it.listed_at <= at;
-            key.2 == start && is_earlier && it.rule.in_ids(key.1, 0) == rule.in_ids(rule_id, 0)
+            key.2 == start && key.1 <= rule_id && it.rule.in_ids(key.1, 0) == rule.in_ids(rule_id, 0)
         };
         let ordinal =
             self.of_stay(numbering, &sensor).filter(is_same_run).map(|it| it.1.ordinal + 1).max().unwrap_or(0);
@@ -378,13 +369,16 @@ impl Record {
         })
     }
 
-    /// The excursions of an event's sensor under the earlier versions of its rule that this depot no longer follows.
-    fn under_unfollowed_versions<L: Log>(&self, depot: &Depot<L>, event: &ExcursionEvent) -> Vec<Key> {
+    /// The excursions of an event's sensor under the versions of its rule that had ended by then.
+    fn under_ended_versions<L: Log>(&self, depot: &Depot<L>, event: &ExcursionEvent) -> Vec<Key> {
         let name = depot.numbering.layout.site.rule(event.rule).map(|it| &it.name);
-        let is_gone = |rule| depot.numbering.layout.site.rule(rule).is_none();
+        let has_ended = |rule| {
+            depot.numbering.layout.site.rule(rule).is_none()
+                || depot.ends_of(rule, event.sensor)[0].is_some_and(|end| end < event.at)
+        };
         let earlier = |&no: &SensorNo| self.0.range((no, 0, Time::MIN)..(no, event.rule, Time::MIN));
         let earlier = depot.numbering.relabels.stay(&event.sensor).iter().flat_map(earlier);
-        earlier.filter(|(key, it)| Some(&it.rule.name) == name && is_gone(key.1)).map(|it| *it.0).collect()
+        earlier.filter(|(key, it)| Some(&it.rule.name) == name && has_ended(key.1)).map(|it| *it.0).collect()
     }
 
     fn of_stay<'a>(

@@ -139,7 +139,7 @@ impl Stage {
         .filter(|&until| start <= until)
     }
 
-    /// What news of a spell means for excursions under the earlier versions of its rule that nobody follows any more. It can only take an
+    /// What news of a spell means for excursions under earlier versions of its rule, which nobody follows any more. It can only take an
     /// explanation away. An event for a single start is of the rule's own run.
     pub fn for_earlier_versions(self) -> Option<Stage> {
         match self {

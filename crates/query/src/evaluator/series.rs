@@ -7,8 +7,8 @@ use std::ops::{ControlFlow, Deref, Range};
 
 use super::latest::admitted;
 use crate::{
-    Floor, Gap, Heard, Log, Logged, Predicate, Reading, Record, RecordVisitor, Relabels, Replayed, RuleTerms, Sample,
-    SensorNo, Time, gap_in, is_gone,
+    Floor, Gap, Heard, Log, Logged, Predicate, Reading, Record, RecordVisitor, Relabels, Replayed, Sample, SensorNo,
+    Time, gap_in,
 };
 
 /// A reading, and the number that it was logged under.
@@ -59,16 +59,6 @@ impl<'a> Series<'a> {
     /// The oldest that is newer than `time`.
     pub fn after(&self, time: Time) -> io::Result<Option<Numbered>> {
         self.note(self.log.reading_after(self.stay, time, self.logged_by))
-    }
-
-    /// If a rule had ended, the last time that it is for: where the log heard of that, or that of the newest reading by then.
-    pub fn last_under(&self, rule: RuleTerms) -> io::Result<Option<Time>> {
-        let heard_at = rule.ended.and_then(|ended| self.log.tip().facts.heard_at(ended));
-        let Some(heard_at) = heard_at.filter(|&at| at < self.logged_by) else { return Ok(None) };
-        match self.log.reading_before(self.stay, Time::MAX, heard_at) {
-            Err(error) if is_gone(&error) => Ok(Some(heard_at)),
-            newest => Ok(Some(newest?.map_or(heard_at, |it| it.time.max(heard_at)))),
-        }
     }
 
     /// When the log heard of the number that follows this one in the stay, if it had and still knows that.

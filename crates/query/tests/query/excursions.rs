@@ -232,7 +232,7 @@ fn a_changed_rule_ends_and_stays_until_it_has_been_reported() {
         catalog.monitors(0).into_iter().map(|it| (it.terms.since, it.terms.ended, it.sensors)).collect()
     };
     assert_eq!(spans(&catalog), [(Some(100), Some(catalog.version), vec![0, 1]), (Some(200), None, vec![1])]);
-    catalog.retire_rules(|_, _| false, |_| false, &Default::default());
+    catalog.retire_rules(|_, _| false, |_| false);
     assert_eq!(spans(&catalog), [(Some(200), None, vec![1])]);
 }
 

@@ -18,7 +18,6 @@ mod earlier_entries;
 mod earlier_merging;
 mod earlier_notes;
 mod edited_rules;
-mod ended_rules;
 mod events;
 mod explanations;
 mod imports;
@@ -395,7 +394,6 @@ impl State {
         if !self.is_as_release_0_4 {
             first.sort_by_key(|it| if was_in_force(it) { it.rule } else { RuleId::MAX });
         }
-        self.put_corrections_first(report, &mut first);
         for news in News::of(first.into_iter().chain(previewed)) {
             let is_history = is_history(news.first());
             self.watch_imports(report, (news, is_history), &mut ended_repeats, |state, news, ended| match news {
@@ -408,7 +406,7 @@ impl State {
         if !ended_repeats.is_empty() || !self.excursions.repeats.is_empty() {
             let ended_repeats = ended_repeats.into_list();
             let ids = Vec::from_iter(ended_repeats.iter().map(|it| it.0));
-            self.review_repeats((depot, &relabels), before, ended_repeats);
+            self.review_repeats((depot, &relabels), ended_repeats);
             ids.into_iter().for_each(|id| self.settle_import(id));
             self.cut_as_of_report(report, events);
         }
@@ -437,12 +435,7 @@ impl State {
     pub(super) fn list_excursion(&mut self, id: ExcursionId, extremes: Extremes) {
         let Some(rule) = self.catalog.rules.get(id.rule).filter(|_| self.excursions.get(id).is_none()) else { return };
         let broke_at = self.cursor(id.depot).broke_at;
-        // A later version may have listed the run already, under a later number of its sensor.
-        let sensors = &self.catalog.depots[id.depot as usize].sensors[usize::from(id.sensor)..];
-        let may_have_later = sensors[0].retired.is_some() && !self.is_as_release_0_6();
-        let later = (id.sensor..=SensorNo::MAX).zip(sensors).skip(1).take_while(|_| may_have_later);
-        let later = later.filter(|it| it.1.name == sensors[0].name).map(|(sensor, _)| ExcursionId { sensor, ..id });
-        let namesakes = Vec::from_iter(self.namesakes(id).chain(later));
+        let namesakes = Vec::from_iter(self.namesakes(id));
         let (listed_at, record) = (self.ticked_at.unwrap_or(id.start), &mut *self.excursions);
         let predicate = self.catalog.predicate_of(rule, id.depot, id.sensor);
         let limit = extremes.limit_under(&predicate, None);
@@ -465,10 +458,10 @@ impl State {
             holding_up.contains(&id)
                 || !depots[id as usize].reported.cursor.is_past_end_of(terms) && (has_left(id) || may_have(id, terms))
         };
-        let (edition, corrects) = ([self.is_as_release_0_5(), self.is_as_release_0_6()], self.rules_that_correct());
-        self.excursions.note_conditions(&self.catalog, edition);
+        let is_as_release_0_5 = self.is_as_release_0_5();
+        self.excursions.note_conditions(&self.catalog, is_as_release_0_5);
         let before = self.catalog.rules.clone();
-        self.catalog.retire_rules(owes, has_left, &corrects);
+        self.catalog.retire_rules(owes, has_left);
         self.keep_reaches(&before);
         for (id, rule) in self.catalog.rules.in_force() {
             self.excursions.rules.entry(id).and_modify(|caption| {

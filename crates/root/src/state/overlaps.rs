@@ -7,7 +7,6 @@
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::Cursor;
 use tiertrack_query::{DepotId, ExcursionEvent, Extent, Extremes, Relabels, RuleId, RunEnd, SensorNo, Stage, Time};
 
 use super::State;
@@ -185,12 +184,7 @@ impl State {
     }
 
     /// Call once a report's events have been taken, and what it has overtaken has been cut. It lists the repeats that are other runs.
-    pub(super) fn review_repeats(
-        &mut self,
-        (depot, relabels): (DepotId, &Relabels),
-        before: Cursor,
-        ended: Vec<EndedRepeat>,
-    ) {
+    pub(super) fn review_repeats(&mut self, (depot, relabels): (DepotId, &Relabels), ended: Vec<EndedRepeat>) {
         let mut held = self.excursions.take_repeats(depot);
         // A run's ordinals go by the order of the edits, however its log is cut into reports.
         let is_in_order = !self.is_as_release_0_4;
@@ -200,8 +194,7 @@ impl State {
         for (id, repeat) in held {
             ended.peeking_take_while(|it| turn(it.0) <= turn(id)).for_each(|it| self.list_unless_repeat(it));
             let twins = self.ends_of_twins(repeat.place(id));
-            let retired_at = self.cut_by_earlier_retirement(repeat.place(id), before, relabels);
-            match retired_at.filter(|_| !self.is_as_release_0_6()).or(self.cut_at(repeat.place(id), relabels)) {
+            match self.cut_at(repeat.place(id), relabels) {
                 None if twins.contains(&None) => self.excursions.hold(id, repeat),
                 None if self.merge_repeat(id, repeat, RunEnd::Open) => {}
                 None => self.list_repeat(id, repeat),

@@ -667,23 +667,6 @@ fn a_pending_upload_keeps_its_labels_though_its_sensor_changes_hands_meanwhile()
 }
 
 #[test]
-#[should_panic(expected = "it has a later owner's labels")]
-fn known_issue_an_upload_after_a_move_has_the_labels_that_its_sensor_came_with() {
-    let mut world = hushed(plan());
-    let (time, [there, relabelled]) =
-        (EPOCH + world.now, [0, 1].map(|it| world.oracle.roster.depots[it].sensors.len()));
-    play(
-        &mut world,
-        &[(MEND, 5000), (RELABEL, 10_000), (Action::MoveSensor { depot: 1, sensor: relabelled, to: 0 }, 10_000)],
-    );
-    world.send(0, &[Reading { sensor: there as u16, time, value: WARM }]).unwrap();
-    come_to_rest(&mut world).unwrap();
-    let (depots, counted) = (&world.oracle.roster.depots, world.oracle.truths[0].facts[0].logged.reading.sensor);
-    let kinds = [&depots[0].sensors[usize::from(counted)], &depots[1].sensors[0]].map(|it| it.labels.kind);
-    assert_eq!(kinds[0], kinds[1], "it has a later owner's labels");
-}
-
-#[test]
 fn log_that_is_ahead_keeps_its_labels_after_a_restore_and_a_lost_disk() {
     let mut world = with_an_image(None, false);
     let boot = |error| (Action::Reboot { depot: 1, error }, 20_000);
@@ -845,4 +828,21 @@ fn an_old_images_reading_keeps_the_fleet_of_its_receipt() {
     read(&mut world, 0, COLD, 10_000);
     assert_eq!(fleets_of_readings(&world, since), [0, 2]);
     come_to_rest(&mut world).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "it has a later owner's labels")]
+fn known_issue_an_upload_after_a_move_has_the_labels_that_its_sensor_came_with() {
+    let mut world = hushed(plan());
+    let (time, [there, relabelled]) =
+        (EPOCH + world.now, [0, 1].map(|it| world.oracle.roster.depots[it].sensors.len()));
+    play(
+        &mut world,
+        &[(MEND, 5000), (RELABEL, 10_000), (Action::MoveSensor { depot: 1, sensor: relabelled, to: 0 }, 10_000)],
+    );
+    world.send(0, &[Reading { sensor: there as u16, time, value: WARM }]).unwrap();
+    come_to_rest(&mut world).unwrap();
+    let (depots, counted) = (&world.oracle.roster.depots, world.oracle.truths[0].facts[0].logged.reading.sensor);
+    let kinds = [&depots[0].sensors[usize::from(counted)], &depots[1].sensors[0]].map(|it| it.labels.kind);
+    assert_eq!(kinds[0], kinds[1], "it has a later owner's labels");
 }

@@ -1,24 +1,20 @@
 //! A judge that copies nothing of the product: one story is played with its readings on time, and again with them late. The two must end
 //! with the same runs, labels, explanations and windows, at the roots and at the depot.
 //!
-//! It is also played with a rule edited in the middle of the backlog. What the old version has listed must still be true by that.
-//!
 //! Links stay up, no sensor has a `period`, and nothing is read just after an edit. Otherwise the time of a reading's arrival may matter.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use fastrand::Rng;
 use rayon::prelude::*;
 use tiertrack_query::{Extent, Extremes, Millis, Reading, RuleId, SensorNo, Time};
-use tiertrack_root::Change;
 
-use super::fixtures::{all_rows, change, count, hushed, now, plan};
+use super::fixtures::{all_rows, count, hushed, now, plan};
 use crate::action::Action;
 use crate::excursions::Rule;
 use crate::explanations::Unless;
-use crate::oracle::Edit;
 use crate::pick;
 use crate::plan::Plan;
 use crate::question::{Aggregate, Column, Condition, Question};
@@ -51,17 +47,6 @@ struct Backlog {
     but_one_in: usize,
     order: Order,
     batch: usize,
-    /// What is done to the first rule once so many hundredths of it have been sent.
-    edit: Option<(RuleEdit, usize)>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum RuleEdit {
-    For(Millis),
-    Limit(i64),
-    Delete,
-    /// It is deleted, another rule is edited, and it is put again.
-    PutAgain,
 }
 
 struct Story {
@@ -79,17 +64,13 @@ struct Run {
     labels: Option<(SensorNo, Option<Time>)>,
 }
 
-/// By the names of the rule and the sensor, and by start.
-type Runs = BTreeMap<(String, String, Time), Run>;
+/// By rule, sensor's name and start.
+type Runs = BTreeMap<(RuleId, String, Time), Run>;
 
 #[derive(Debug, PartialEq)]
 struct Outcome {
     at_roots: Runs,
     at_depot: Runs,
-    /// Those of the first version of the first rule.
-    of_first_version: Runs,
-    /// How many runs the roots list under two versions.
-    twice: usize,
     /// By query, group and window.
     windows: BTreeMap<(usize, String, Option<Time>), Option<f64>>,
 }
@@ -148,55 +129,23 @@ impl Story {
                 }
             }
         }
-        if let Some(Backlog { order, batch, edit, .. }) = backlog {
+        if let Some(Backlog { order, batch, .. }) = backlog {
             match order {
                 Order::OldestFirst => {}
                 Order::NewestFirst => held.reverse(),
                 Order::Shuffled => rng.shuffle(&mut held),
             }
-            let (first, rest) = held.split_at(edit.map_or(0, |it| it.1) * held.len() / 100);
-            for (part, edit) in [(first, edit), (rest, None)] {
-                for readings in part.chunks(batch) {
-                    world.send(1, readings).and_then(|()| world.run_for(rng.i64(0..1500)))?;
-                }
-                edit.into_iter().try_for_each(|(edit, _)| self.edit_rule(&mut world, edit))?;
-            }
+            held.chunks(batch).try_for_each(|it| world.send(1, it).and_then(|()| world.run_for(rng.i64(0..1500))))?;
         }
         world.run_for(70_000)?;
         come_to_rest(&mut world)?;
-        outcome(&mut world, &edits)
-    }
-
-    fn edit_rule(&self, world: &mut World, edit: RuleEdit) -> Result<()> {
-        let own = self.plan.rules["x0"].clone();
-        let put = |world: &mut World, name: &str, rule: Option<Rule>| {
-            let request = match &rule {
-                Some(rule) => Change::PutRule { name: name.into(), text: self.plan.text_of(rule) },
-                None => Change::DeleteRule { name: name.into() },
-            };
-            let now = world.control.time(world.now);
-            change(world, now, request, Edit::Rule(name.into(), rule));
-        };
-        match edit {
-            RuleEdit::For(held_for) => put(world, "x0", Some(Rule { held_for, ..own })),
-            RuleEdit::Limit(it) => {
-                put(world, "x0", Some(Rule { condition: Condition::Value(Ordering::Greater, it), ..own }))
-            }
-            RuleEdit::Delete => put(world, "x0", None),
-            RuleEdit::PutAgain => {
-                for (name, rule) in [("x0", None), ("x1", None), ("x0", Some(own))] {
-                    world.run_for(6000)?;
-                    put(world, name, rule);
-                }
-            }
-        }
-        Ok(())
+        Ok(outcome(&mut world, &edits))
     }
 }
 
-fn outcome(world: &mut World, edits: &[Time]) -> Result<Outcome> {
+fn outcome(world: &mut World, edits: &[Time]) -> Outcome {
     let sensors = &world.oracle.roster.depots[1].sensors;
-    let run = |rule: &str, sensor: SensorNo, it: Extent| {
+    let run = |rule, sensor: SensorNo, it: Extent| {
         let spans_an_edit = !it.is_cut && edits.iter().any(|at| (it.start..it.limit()).contains(at));
         let is_over = it.end.is_some() && !it.is_cut;
         let run = Run {
@@ -204,22 +153,18 @@ fn outcome(world: &mut World, edits: &[Time]) -> Result<Outcome> {
             extremes: is_over.then_some(it.extremes),
             labels: (!spans_an_edit).then_some((sensor, it.explained_until.filter(|_| is_over))),
         };
-        it.withdrawn.is_none().then(|| ((rule.to_owned(), sensors[usize::from(sensor)].name.clone(), it.start), run))
+        it.withdrawn.is_none().then(|| ((rule, sensors[usize::from(sensor)].name.clone(), it.start), run))
     };
     let record = world.control.state.excursions();
-    let of_rules = |wanted: &dyn Fn(RuleId) -> bool| {
-        let listed = record.newest_first(None, false).filter(|it| wanted(it.0.rule));
-        Vec::from_iter(listed.filter_map(|(id, it)| run(&record.rule(id.rule).name, id.sensor, it.extent(id))))
-    };
-    let (all, of_first_version) = (of_rules(&|_| true), of_rules(&|rule| rule == 0).into_iter().collect());
-    let (count, at_roots) = (all.len(), Runs::from_iter(all));
-    let (twice, listed) =
-        (count - at_roots.len(), world.sites[1].listing().context("the depot has no list")?.excursions());
-    let at_depot = listed.filter_map(|it| run(&it.rule.name, it.sensor, it.extent)).collect();
+    let at_roots =
+        record.newest_first(None, false).filter_map(|(id, it)| run(id.rule, id.sensor, it.extent(id))).collect();
+    let id_of = |name: &str| world.control.state.catalog().rules.named(name).expect("no rule is deleted").0;
+    let listed = world.sites[1].listing().expect("it has staff").excursions();
+    let at_depot = listed.filter_map(|it| run(id_of(&it.rule.name), it.sensor, it.extent)).collect();
     let rows = (0..2).flat_map(|query| all_rows(world, query).into_iter().map(move |row| (query, row)));
     let rows = rows.filter(|(_, row)| row.settled && row.value.is_some_and(|it| it != 0.0));
     let windows = rows.map(|(query, row)| ((query, format!("{:?}", row.group), row.window), row.value)).collect();
-    Ok(Outcome { at_roots, at_depot, of_first_version, twice, windows })
+    Outcome { at_roots, at_depot, windows }
 }
 
 fn demand_alike<K: Ord + std::fmt::Debug, V: PartialEq + std::fmt::Debug>(
@@ -241,41 +186,14 @@ fn judge(seed: u64) -> Result<usize> {
         but_one_in: pick(rng, &[2, 4, usize::MAX, usize::MAX]),
         order: pick(rng, &[Order::OldestFirst, Order::OldestFirst, Order::NewestFirst, Order::Shuffled]),
         batch: pick(rng, &[2, 14, 1000]),
-        edit: None,
     };
     let (on_time, late) = (story.play(None, rng)?, story.play(Some(backlog), rng)?);
     demand_alike("the depot's list differs on time", [&on_time.at_roots, &on_time.at_depot])?;
     demand_alike(&format!("the roots' list differs after {backlog:?}"), [&on_time.at_roots, &late.at_roots])?;
     demand_alike(&format!("the depot's list differs after {backlog:?}"), [&on_time.at_roots, &late.at_depot])?;
     demand_alike(&format!("a window differs after {backlog:?}"), [&on_time.windows, &late.windows])?;
-    ensure!(on_time.twice + late.twice == 0, "a run is listed twice after {backlog:?}");
     ensure!(!on_time.windows.is_empty(), "no window was compared");
-    let edits = [RuleEdit::For(6000), RuleEdit::For(18_000), RuleEdit::Limit(3), RuleEdit::Delete, RuleEdit::PutAgain];
-    let (edit, after) = (pick(rng, &edits), rng.usize(0..100));
-    let edited = Backlog { edit: Some((edit, after)), ..backlog };
-    let lists_as_readily = match edit {
-        RuleEdit::For(held_for) => held_for <= story.plan.rules["x0"].held_for,
-        _ => edit == RuleEdit::PutAgain,
-    };
-    story
-        .play(Some(edited), rng)
-        .and_then(|it| judge_edit(&on_time, &it, lists_as_readily))
-        .context(format!("{edited:?}"))?;
     Ok(on_time.at_roots.len())
-}
-
-/// If the new version `lists_as_readily` as the old, every run must be under one of the two.
-fn judge_edit(on_time: &Outcome, edited: &Outcome, lists_as_readily: bool) -> Result<()> {
-    for (key, run) in &edited.of_first_version {
-        let due = on_time.at_roots.get(key);
-        ensure!(due == Some(run), "an ended rule has {key:?} as {run:?}, and not {due:?}");
-    }
-    for (key, run) in on_time.of_first_version.iter().filter(|_| lists_as_readily) {
-        let found = edited.at_roots.get(key);
-        ensure!(found == Some(run), "neither version has {key:?} as {run:?}, but {found:?}");
-    }
-    ensure!(edited.twice == 0 || !lists_as_readily, "{} runs are listed twice", edited.twice);
-    Ok(())
 }
 
 fn judge_seeds(seeds: std::ops::Range<u64>) {

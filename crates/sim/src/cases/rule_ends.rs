@@ -155,9 +155,8 @@ fn a_run_in_a_log_that_leapt_ahead_is_listed_anew_only_if_it_outlasts_the_change
         world.run_for(60_000).unwrap();
         let record = world.control.state.excursions();
         let listed = Vec::from_iter(record.newest_first(None, false).map(|(id, it)| (id.start - start, it.is_cut)));
-        // The log heard of the change at a time that is ahead of the last readings, so they end the run that it had cut.
-        let old = (old < new).then_some((40_000, false));
-        assert_eq!(listed, Vec::from_iter([(40_000, false)].into_iter().chain(old).chain([(0, false)])));
+        let cut = (old < new).then_some((40_000, true));
+        assert_eq!(listed, Vec::from_iter([(40_000, false)].into_iter().chain(cut).chain([(0, false)])));
     }
 }
 

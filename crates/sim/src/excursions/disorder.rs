@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use tiertrack_query::{Extent, Reading, Time};
 
 use super::{Rule, is_owed};
@@ -20,6 +20,14 @@ pub type Shown = Extent;
 
 /// By the sensor and the start that are in their ids.
 pub type Listing = BTreeMap<(usize, Time), Shown>;
+
+/// The rules that have replaced one. A late reading that they see adds its value to an excursion that has ended, and corrects it
+/// otherwise only under the same condition.
+#[derive(Clone, Copy, Default)]
+pub struct Heirs {
+    pub exist: bool,
+    pub share_condition: bool,
+}
 
 /// Log that a depot has done without.
 #[derive(Clone, Copy, PartialEq)]
@@ -35,13 +43,10 @@ pub struct Runs<'a> {
     pub rule: &'a Rule,
     /// All of the depot's.
     pub sensors: &'a [Sensor],
-    /// By their own times, those that were logged or dated before the rule ended. Each has its place in the log.
+    /// By their own times, those that were logged before the rule ended. Each has its place in the log.
     pub facts: Vec<(usize, &'a Fact)>,
-    /// Where the rule begins and ends in the log.
+    /// Where the rule begins in the log.
     pub since: Option<Time>,
-    pub until: Option<Time>,
-    /// Readings have been logged since its end. A run that another version has is then that one's to correct.
-    pub is_overtaken: bool,
     /// When the rule truly ended.
     pub ended_at: Option<Instant>,
     /// The stay or the rule has ended.
@@ -127,9 +132,17 @@ impl Runs<'_> {
     }
 
     /// As [`Runs::check`], and returns the excuse that it has needed, if any.
-    pub fn check_with_excuses(&self, listed: &Listing, before: &Listing, twins: &[Shown]) -> Result<Option<Gap>> {
-        let check =
-            |unread, resumed| Runs { unread, resumed, facts: self.facts.clone(), ..*self }.check(listed, before, twins);
+    pub fn check_with_excuses(
+        &self,
+        listed: &Listing,
+        before: &Listing,
+        twins: &[Shown],
+        (heirs, unended): (Heirs, &Runs),
+    ) -> Result<Option<Gap>> {
+        let check = |unread, resumed| {
+            let [own, unended] = [self, unended].map(|it| Runs { unread, resumed, facts: it.facts.clone(), ..*it });
+            own.check(listed, before, twins, (heirs, &unended))
+        };
         if check(None, &[]).is_ok() {
             Ok(None)
         } else if check(None, self.resumed).is_ok() {
@@ -140,9 +153,18 @@ impl Runs<'_> {
     }
 
     /// `listed` are this stay's under this rule, of which `before` were there at the last check. `twins` are under other rules of its name.
-    fn check(&self, listed: &Listing, before: &Listing, twins: &[Shown]) -> Result<()> {
+    /// `unended` also has the readings that were logged after the rule's end.
+    fn check(
+        &self,
+        listed: &Listing,
+        before: &Listing,
+        twins: &[Shown],
+        (heirs, unended): (Heirs, &Runs),
+    ) -> Result<()> {
         let readings = self.readings();
         let runs = self.runs(&readings);
+        // The rules that have replaced it have seen readings that it has not.
+        let is_overtaken = heirs.exist && unended.facts.len() > self.facts.len();
         let mut uncut = Vec::from_iter(listed.values().filter(|it| it.withdrawn.is_none() && !it.is_cut));
         uncut.sort_by_key(|it| it.start);
         for run in &runs {
@@ -156,12 +178,14 @@ impl Runs<'_> {
                 is_one && (parts.len() <= 1 || are_apart && self.may_be_in_parts(run)),
                 "a true run is listed twice: from {first} to {last}, among {listed:?}"
             );
-            let touches = |it: &Shown| it.start <= last && (first <= it.start || first < it.limit());
-            let is_it = |it: &Shown| match self.may_be_in_parts(run) {
-                true => touches(it) && it.withdrawn.is_none(),
+            let is_listed = listed.values().chain(twins).any(|it| match is_overtaken || self.may_be_in_parts(run) {
+                true => {
+                    it.start <= last
+                        && (first <= it.start || first < it.limit())
+                        && (is_overtaken || it.withdrawn.is_none())
+                }
                 false => self.has_bounds_of(it, run),
-            };
-            let is_listed = listed.values().chain(twins).any(is_it) || self.is_overtaken && twins.iter().any(touches);
+            });
             ensure!(
                 is_listed || !self.is_due(run) || is_owed(self.owed, first, self.end_of(run)),
                 "a true run is not listed: from {:?} to {last}, among {listed:?} and {twins:?}",
@@ -178,14 +202,24 @@ impl Runs<'_> {
             if let Some(withdrawal) = shown.withdrawn {
                 let joins = |it: &Shown| it.overlaps(id.1, id.1 + 1);
                 ensure!(
-                    withdrawal.joined_to.is_none()
-                        || self.is_overtaken && !twins.is_empty()
-                        || listed.values().chain(twins).any(joins),
+                    withdrawal.joined_to.is_none() || is_overtaken || listed.values().chain(twins).any(joins),
                     "an excursion is joined to none: {id:?}, {shown:?}, among {listed:?}"
                 );
                 continue;
             }
-            self.judge(id.1, shown).map_err(|flaw| anyhow!("{flaw}: {id:?}, {shown:?}"))?;
+            let may_be_corrected = is_overtaken && shown.end.is_some() && !shown.is_cut;
+            let mut ends = unended.facts.iter().map(|it| it.0).filter(|&it| self.facts.iter().all(|own| own.0 < it));
+            let as_of =
+                |end| Runs { facts: unended.facts.iter().copied().filter(|it| it.0 <= end).collect(), ..*unended };
+            let Err(flaw) = self.judge(id.1, shown, true) else { continue };
+            let is_corrected = |end| {
+                as_of(end).judge(id.1, shown, false).is_ok()
+                    && (heirs.share_condition || runs.iter().any(|run| self.has_bounds_of(shown, run)))
+            };
+            ensure!(
+                may_be_corrected && (before.get(id) == Some(shown) || ends.any(is_corrected)),
+                "{flaw}: {id:?}, {shown:?}"
+            );
         }
         Ok(())
     }
@@ -223,7 +257,7 @@ impl Runs<'_> {
     }
 
     /// What is wrong with an excursion, as the run that has this `anchor`.
-    fn judge(&self, anchor: Time, shown: &Shown) -> Result<(), &'static str> {
+    fn judge(&self, anchor: Time, shown: &Shown, is_own_rule: bool) -> Result<(), &'static str> {
         let (readings, place) = (self.readings(), self.place_of(anchor));
         let run = self.runs(&readings).into_iter().find(|run| place.is_some_and(|place| run.contains(&place)));
         let run = run.ok_or("an excursion is not withdrawn")?;
@@ -243,7 +277,7 @@ impl Runs<'_> {
         };
         if !(self.has_bounds_of(shown, &run) || self.may_be_in_parts(&run) && is_within) {
             Err("an excursion begins or ends wrongly")
-        } else if lasts_to - own[0].time < self.rule.held_for && !self.touches_a_gap(&run) {
+        } else if is_own_rule && lasts_to - own[0].time < self.rule.held_for && !self.touches_a_gap(&run) {
             Err("an excursion is too short")
         } else {
             are_extremes_right.then_some(()).ok_or("an excursion's extremes are wrong")
@@ -256,7 +290,7 @@ impl Runs<'_> {
             return false;
         }
         // A later rule need not look back into what has been trimmed.
-        let is_new = |it: &Logged| Some(it.logged_at) > self.since && self.until.is_none_or(|end| it.logged_at <= end);
+        let is_new = |it: &Logged| Some(it.logged_at) > self.since;
         let mut new = self.facts[run.clone()].iter().map(|it| it.1.logged).filter(is_new).map(|it| it.reading);
         let Some(first) = new.next() else { return false };
         let ender = self.facts.get(run.end).map(|it| it.1.logged);
@@ -329,15 +363,13 @@ mod tests {
             sensors: &roster.depots[0].sensors,
             facts,
             since: None,
-            until: None,
-            is_overtaken: false,
             ended_at: None,
             is_over,
             unread: None,
             resumed: &[],
             owed: &[],
         };
-        let verdict = runs.check(&listed, &Listing::new(), &[]);
+        let verdict = runs.check(&listed, &Listing::new(), &[], (Heirs::default(), &runs));
         verdict.err().map(|error| error.to_string().split(':').next().unwrap().to_owned())
     }
 

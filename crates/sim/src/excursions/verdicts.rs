@@ -5,18 +5,18 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use tiertrack_query::Time;
 
-use super::disorder::{Listing, Runs, Unread};
+use super::disorder::{Heirs, Listing, Runs, Unread};
 use super::{Ruling, Run, Scene, Twins, disorder, is_owed};
 use crate::clock::DAY;
 use crate::gap::{Gap, Gaps};
 use crate::roster::Sensor;
-use crate::truth::{Fact, Logged};
+use crate::truth::Fact;
 
 impl Ruling {
     pub(super) fn judge(
         &mut self,
         depot: usize,
-        (mut listed, twins): (Listing, &Twins),
+        (mut listed, twins, heirs): (Listing, &Twins, Heirs),
         scene: &Scene,
         tally: &mut [u64; 5],
         gaps: &mut Gaps,
@@ -27,7 +27,7 @@ impl Ruling {
             return self.judge_preview(depot, (listed, twins), scene, gaps);
         }
         let all = listed.len();
-        let disordered = self.judge_disorder(depot, &mut listed, twins, scene, gaps)?;
+        let disordered = self.judge_disorder(depot, &mut listed, (twins, heirs), scene, gaps)?;
         tally[3] += (all - listed.len()) as u64;
 
         let by_spell = |(sensor, start)| (self.spell_of(entry, sensor), start);
@@ -95,7 +95,7 @@ impl Ruling {
         &mut self,
         depot: usize,
         listed: &mut Listing,
-        twins: &Twins,
+        (twins, heirs): (&Twins, Heirs),
         scene: &Scene,
         gaps: &mut Gaps,
     ) -> Result<Vec<(usize, usize)>> {
@@ -118,14 +118,7 @@ impl Ruling {
             };
             let own = Listing::from_iter(listed.iter().filter(|it| is_its(it.0)).map(|(&id, &it)| (id, it)));
             disorder::check_ids(before, &own)?;
-            // "After a rule is edited or deleted, late readings still correct what it listed."
-            let logged = || stay.by_time.iter().map(|&it| &truth.facts[it].logged);
-            let is_timely = |it: &Logged| self.until.is_none_or(|until| it.logged_at <= until);
-            let last = trail
-                .end_heard_at
-                .map(|at| logged().rfind(|it| is_timely(it)).map_or(at, |it| it.reading.time.max(at)));
-            let corrects = |it: &Logged| !is_timely(it) && Some(it.reading.time) <= last;
-            if stay.came_in_order && !(last.is_some() && logged().any(corrects)) {
+            if stay.came_in_order {
                 disorder::check_in_order(before, &own, &entry.sensors)?;
                 listed.retain(|id, it| it.withdrawn.is_none() || !own.contains_key(id));
             } else {
@@ -140,12 +133,11 @@ impl Ruling {
                 let state = Some((stay.by_time.len(), is_over, unread, owed.clone()));
                 if std::mem::replace(checked, state.clone()) != state || *before != own || scene.is_at_rest {
                     let is_under_it = |Fact { logged, .. }: &Fact| {
-                        (is_timely(logged) || corrects(logged))
+                        self.until.is_none_or(|until| logged.logged_at <= until)
                             && !(trail.is_dropped && self.ended.is_some_and(|(ended, _)| logged.fleet > ended))
                     };
                     let all = Vec::from_iter(stay.by_time.iter().map(|&index| (index, &truth.facts[index])));
-                    let facts = Vec::from_iter(all.iter().copied().filter(|it| is_under_it(it.1)));
-                    let (until, is_overtaken) = (self.until, !logged().all(is_timely));
+                    let facts = all.iter().copied().filter(|it| is_under_it(it.1)).collect();
                     let since = if is_promised { self.since.max(over_at[&stay.first_number]) } else { Some(Time::MAX) };
                     let ended_at = trail.end.map(|end| end.surely_at());
                     // An old image's readings from after it were logged under a number whose retirement another disk had shown.
@@ -157,22 +149,11 @@ impl Ruling {
                     };
                     let resumed = Vec::from_iter(all.iter().filter(|it| is_resumed(it.1)).map(|it| it.0));
                     let (rule, sensors) = (&self.rule, &entry.sensors[..]);
-                    let runs = Runs {
-                        rule,
-                        sensors,
-                        facts,
-                        since,
-                        until,
-                        is_overtaken,
-                        ended_at,
-                        is_over,
-                        unread,
-                        resumed: &resumed,
-                        owed,
-                    };
+                    let runs = Runs { rule, sensors, facts, since, ended_at, is_over, unread, resumed: &resumed, owed };
                     let twins = twins.range((stay.first_number, 0)..=(stay.first_number, Time::MAX));
                     let twins = Vec::from_iter(twins.flat_map(|it| it.1).copied());
-                    gaps.extend(runs.check_with_excuses(&own, before, &twins)?);
+                    let unended = Runs { facts: all, ..runs };
+                    gaps.extend(runs.check_with_excuses(&own, before, &twins, (heirs, &unended))?);
                 }
             }
             *before = own;
@@ -263,16 +244,8 @@ impl Ruling {
             }
             _ => excursion.end.map(|end| (end, excursion.is_cut)) == end,
         };
-        // A reading under the new labels may be dated before the depot heard of them, and then cuts it there.
-        let is_cut_by_next = || {
-            let (entry, newest) = (&scene.roster.depots[depot], run.readings[run.readings.len() - 1].reading);
-            let later = truth.facts.iter().map(|it| it.logged.reading).filter(|it| it.time > newest.time);
-            let next = later.filter(|it| entry.first_of_stay(it.sensor.into()) == stay).min_by_key(|it| it.time);
-            next.is_some_and(|it| it.sensor != newest.sensor && Some(it.time) == excursion.end)
-                && end.is_some_and(|(end, is_cut)| is_cut && excursion.end < Some(end))
-        };
         ensure!(
-            is_right || excursion.is_cut && (end.is_some_and(is_sooner) || is_cut_by_next()),
+            is_right || excursion.is_cut && end.is_some_and(is_sooner),
             "an excursion ends wrongly: {}",
             describe()
         );

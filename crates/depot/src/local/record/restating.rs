@@ -1,6 +1,5 @@
-//! Takes a [restatement](Restatement) into a depot's own list. Which version of its rule a run is listed under, the roots say.
+//! Takes a [restatement](Restatement) into a depot's own list. What it means under earlier versions of its rule, the roots say.
 
-use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use tiertrack_protocol::lists::Key;
@@ -28,12 +27,8 @@ impl Record {
         is_of_new_rule: bool,
     ) -> bool {
         let (sensor, rule, at) = (told.heading.sensor, told.heading.rule, told.heading.at);
-        if depot.is_past_its_sensor(&told.heading) {
+        if depot.is_past_its_end(&told.heading) {
             return false;
-        }
-        let mut told = Cow::Borrowed(told);
-        if let Some(end) = depot.end_of_rule_before(&told.heading) {
-            told.to_mut().past_its_rule(end, 0);
         }
         let overlapping = self.overlapping(depot, (sensor, rule, told.range.start), told.range.end);
         let reach = told.reach(overlapping.iter().map(|key| self.0[key].extent));

@@ -149,9 +149,8 @@ impl ExcursionFinder {
             let (track, changed) = (Track { logged_as: Some(sensor), ..track.clone() }, Changed::default());
             let (series, at) = (Series::new(log, self.relabels.stay(&sensor), logged_by), times.iter().map(|it| it.1));
             let (at, ranges) = (at.fold(from, Time::max), Vec::from_iter(times.iter().map(|it| it.0..it.1 + 1)));
-            let monitor = &self.monitors[track.monitor];
-            let reader = Reader::new(&track, monitor, &series, &changed).up_to(series.last_under(monitor.terms)?);
-            let events = reader.ranges(&ranges, false)?;
+            let events =
+                Reader::new(&track, &self.monitors[track.monitor], &series, &changed).ranges(&ranges, false)?;
             told.events.extend(events.into_iter().map(|it| ExcursionEvent { at, ..it }));
             told.gaps.extend(series.gaps.take().into_iter().map(|gap| Unread { gap, sensor, rule, from }));
         }

@@ -61,15 +61,12 @@ impl Track {
     ) -> io::Result<()> {
         let now = series.logged_by;
         self.wait_until(monitor, now - 1, events);
-        let last = series.last_under(monitor.terms)?;
-        // The list has cut the run in progress, and takes no news of that but a restatement.
-        let is_cut = changed.is_backdated || changed.readings.keys().next().is_some_and(|&time| Some(time) <= last);
-        if changed.rechecks.is_empty() && !is_cut && self.take_into_run(monitor, changed, now, events) {
+        if changed.rechecks.is_empty() && !changed.is_backdated && self.take_into_run(monitor, changed, now, events) {
             return Ok(());
         }
         let restated = match monitor.terms.since < Some(now) {
             true => {
-                let reader = Reader::new(self, monitor, series, changed).up_to(last);
+                let reader = Reader::new(self, monitor, series, changed);
                 let rechecked = changed.rechecks.iter().map(|range| reader.ranges(std::slice::from_ref(range), true));
                 [reader.changes()].into_iter().chain(rechecked).collect::<io::Result<Vec<_>>>()?.concat()
             }

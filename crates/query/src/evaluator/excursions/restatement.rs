@@ -20,7 +20,7 @@ pub enum Proof {
     Thin,
     /// It is one if any of it is listed: it is from before its rule, or has lasted only by log time.
     IfListed,
-    /// It is too short, unless an excursion that is listed goes on from it beyond the stretch.
+    /// It is too short, unless an excursion that is listed goes on from it beyond the stretch, or was listed under a shorter `for`.
     IfLonger,
     /// It is thin and open, and is short by so many seconds without that step. Readings in order prove it by then, and restate nothing.
     ThinBy(u16),
@@ -49,8 +49,6 @@ pub struct Restatement {
     pub range: Range<Time>,
     is_split: bool,
     pub runs: Vec<ToldRun>,
-    /// If its rule had ended, when that was, and its `for`.
-    ended: Option<(Time, Millis)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -119,7 +117,6 @@ impl News {
                     range: from..to,
                     is_split,
                     runs: Vec::new(),
-                    ended: None,
                 })),
                 (Stage::Run { start, end, proof }, Some(News::Restatement(it)))
                     if (it.heading.rule, it.heading.at) == (rule, at) && it.has_room_for(start, end) =>
@@ -152,13 +149,7 @@ impl Restatement {
     /// For a run that is found in order, and holds the anchor of an excursion that was withdrawn. It says nothing of any other.
     pub fn of_one_run(event: ExcursionEvent, start: Time, end: RunEnd) -> Restatement {
         let run = ToldRun { sensor: event.sensor, start, end, proof: Proof::Sure, extremes: event.extremes };
-        Restatement { heading: event, range: start..end.limit(), is_split: false, runs: vec![run], ended: None }
-    }
-
-    /// For a rule that had ended. It then only corrects what that has listed: nothing is new but the parts of a split, and nothing is open.
-    pub fn past_its_rule(&mut self, ended_at: Time, held_for: Millis) {
-        self.ended = Some((ended_at, held_for));
-        self.runs.iter_mut().filter(|it| it.end == RunEnd::Open).for_each(|it| it.end = RunEnd::Cut(Time::MAX));
+        Restatement { heading: event, range: start..end.limit(), is_split: false, runs: vec![run] }
     }
 
     fn has_room_for(&self, start: Time, end: RunEnd) -> bool {
@@ -181,7 +172,7 @@ impl Restatement {
             let Some(mut extent) = counted.or_else(|| run.under_a_shorter_for(candidates)) else { continue };
             let limit = extent.limit().max(run.end.limit());
             let held = [extent.start, limit].map(|time| candidates.partition_point(|it| it.anchor < time));
-            // An earlier version of the rule has nothing open.
+            // No depot follows an earlier version of the rule any more, so none would end what that had open.
             let is_over = extent.end.is_some() && !extent.is_cut;
             let may_hold = |it: &Candidate| match counted {
                 Some(_) => it.rule == self.heading.rule || is_over,
@@ -194,12 +185,7 @@ impl Restatement {
             if extent.is_cut && own.is_some_and(|it| it.extent.is_cut) {
                 // A change of fleet has cut it already, and sooner than the next reading does. An old image's readings may follow that cut.
                 let reached = candidates[held[0]..held[1]].iter().map(|it| it.extent.limit()).max();
-                // The end of a rule is dated by the roots, which a depot's clock may trail.
-                let end = if self.ended.is_some() { reached } else { extent.end.min(reached) };
-                extent.end = end.max(Some(extent.start));
-            }
-            if let Some((ended_at, held_for)) = self.ended.filter(|_| extent.is_cut) {
-                extent.end = extent.end.min(Some(ended_at.max(extent.start + held_for)));
+                extent.end = extent.end.min(reached).max(Some(extent.start));
             }
             extent.is_imported = own.is_some_and(|it| it.extent.is_imported);
             let id = own.map_or((self.heading.rule, extent.start), |it| (it.rule, it.anchor));
@@ -213,12 +199,7 @@ impl Restatement {
             let was_listed = own.is_some_and(|it| it.extent.withdrawn.is_none() && !it.is_unlisted());
             placed.push(Placed { sensor: run.sensor, extent, thin_by: run.proof.shortfall(), holder, was_listed });
         }
-        // A later version has that run, and says what becomes of it.
-        let has_passed_on = |it: &Candidate| {
-            self.ended.and(it.extent.withdrawn).and_then(|it| it.joined_to).is_some_and(|to| to.0 != self.heading.rule)
-        };
-        let unheld = candidates.iter_mut().zip(is_held).filter(|(it, is_held)| !is_held && !has_passed_on(it));
-        unheld.for_each(|it| it.0.give_up(&self.range));
+        candidates.iter_mut().zip(is_held).filter(|it| !it.1).for_each(|it| it.0.give_up(&self.range));
         placed
     }
 
@@ -231,8 +212,8 @@ impl Restatement {
         let later = (run.end == RunEnd::After(last)).then(|| at(last)).flatten();
         let from = |time: Time| &old[old.partition_point(|it| it.start < time)..];
         let counts = match run.proof {
-            Proof::Sure | Proof::Thin | Proof::ThinBy(_) if self.ended.is_none() => true,
-            Proof::Sure | Proof::Thin | Proof::ThinBy(_) | Proof::IfListed => {
+            Proof::Sure | Proof::Thin | Proof::ThinBy(_) => true,
+            Proof::IfListed => {
                 let place = old.len() - from(run.start).len();
                 old.iter().skip(place.saturating_sub(1)).take(2).any(|it| it.overlaps(run.start, run.end.limit()))
             }
@@ -253,7 +234,7 @@ impl Restatement {
 }
 
 impl ToldRun {
-    /// Release 0.6.0 told of runs that were too short for their rule, to correct the excursions that an earlier version had for them.
+    /// A run that is too short for its rule still corrects the excursion that an earlier version has for it.
     fn under_a_shorter_for(&self, candidates: &[Candidate]) -> Option<Extent> {
         let RunEnd::At(end) = self.end else { return None };
         let held = candidates[candidates.partition_point(|it| it.anchor < self.start)..].iter();

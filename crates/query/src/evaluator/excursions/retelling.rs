@@ -114,8 +114,7 @@ pub fn restated_afresh(
         let Some(track) = finder.track_of(rule, sensor) else { continue };
         let (track, changed) = (Track { logged_as: Some(sensor), ..track.clone() }, Changed::default());
         let series = Series::new(log, relabels.stay(&sensor), parts[0].at.max(parts[1].at));
-        let monitor = &finder.monitors[track.monitor];
-        let reader = Reader::new(&track, monitor, &series, &changed).up_to(series.last_under(monitor.terms)?);
+        let reader = Reader::new(&track, &finder.monitors[track.monitor], &series, &changed);
         for (Part { mut ranges, outdated, at }, is_history) in parts.into_iter().zip([false, true]) {
             ranges.extend(outdated);
             ranges.sort_by_key(|it| it.start);

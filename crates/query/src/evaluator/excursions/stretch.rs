@@ -64,18 +64,11 @@ pub(super) struct Reader<'a> {
     monitor: &'a Monitor,
     series: &'a Series<'a>,
     changed: &'a Changed,
-    /// A later reading cuts its run, since the rule had ended.
-    last: Time,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(track: &'a Track, monitor: &'a Monitor, series: &'a Series<'a>, changed: &'a Changed) -> Reader<'a> {
-        Reader { track, monitor, series, changed, last: Time::MAX }
-    }
-
-    /// For a rule that has ended, and is for no reading after this time.
-    pub fn up_to(self, last: Option<Time>) -> Reader<'a> {
-        Reader { last: last.unwrap_or(Time::MAX), ..self }
+        Reader { track, monitor, series, changed }
     }
 
     /// Restates each stretch whose excursions have changed.
@@ -94,7 +87,7 @@ impl<'a> Reader<'a> {
             read_to = stretch.last().reading.time;
             if is_split && stretch.edges.contains(&Edge::Unread) || self.is_news(&stretch) {
                 events.push(self.heading(stretch.range(), is_split));
-                events.extend(self.runs(&stretch));
+                events.extend(self.runs(&stretch, true));
             }
         }
         Ok(events)
@@ -121,7 +114,7 @@ impl<'a> Reader<'a> {
             let Some(stretch) = stretch else { continue };
             read_to = stretch.range().end;
             events.push(self.heading(stretch.range(), is_split));
-            events.extend(self.runs(&stretch));
+            events.extend(self.runs(&stretch, true));
         }
         Ok(events)
     }
@@ -141,11 +134,7 @@ impl<'a> Reader<'a> {
     }
 
     fn passes(&self, reading: Reading, previous: Option<Sample>) -> bool {
-        self.is_under_rule(reading) && self.monitor.predicate.holds(reading, previous)
-    }
-
-    fn is_under_rule(&self, reading: Reading) -> bool {
-        self.track.follows(reading.sensor) && reading.time <= self.last
+        self.track.follows(reading.sensor) && self.monitor.predicate.holds(reading, previous)
     }
 
     /// `None` if its verdict needs log that is gone.
@@ -252,7 +241,7 @@ impl<'a> Reader<'a> {
 
     /// Whether the list may have had other runs than it has now. Most readings of a shuffled backlog only fill one in.
     fn is_news(&self, stretch: &Stretch) -> bool {
-        let runs = self.runs(stretch);
+        let runs = self.runs(stretch, false);
         let old = stretch.points.iter().filter_map(|it| Some(Point { passes: it.passed?, ..*it }));
         let former = Stretch { points: old.collect(), ..*stretch };
         let Some(last) = former.points.back() else { return !runs.is_empty() };
@@ -261,7 +250,7 @@ impl<'a> Reader<'a> {
         let has_had_another_period = self.monitor.period_changes.iter().any(|it| it.0 == self.track.sensor);
         may_have_stood
             || has_had_another_period && former.points.iter().any(|it| it.passes)
-            || self.runs(&former) != runs
+            || self.runs(&former, false) != runs
     }
 
     fn event(&self, stage: Stage) -> ExcursionEvent {
@@ -273,9 +262,10 @@ impl<'a> Reader<'a> {
         self.event(Stage::Restated { from, to, is_split })
     }
 
-    fn runs(&self, stretch: &Stretch) -> Vec<ExcursionEvent> {
+    /// `with_short` ones, if an earlier version of the rule may have listed them under a shorter `for`.
+    fn runs(&self, stretch: &Stretch, with_short: bool) -> Vec<ExcursionEvent> {
         let (points, range) = (Vec::from_iter(&stretch.points), stretch.range());
-        let ending = |ender: &Point| match self.is_under_rule(ender.reading.reading()) {
+        let ending = |ender: &Point| match self.track.follows(ender.reading.sensor) {
             true => RunEnd::At(ender.reading.time),
             false => RunEnd::Cut(ender.reading.time),
         };
@@ -291,7 +281,12 @@ impl<'a> Reader<'a> {
                 let unread = RunEnd::After(run[run.len() - 1].reading.time);
                 let end = ender.map_or(if stretch.is_last { RunEnd::Open } else { unread }, |it| ending(it));
                 let may_be_longer = end == unread || is_first && stretch.edges[0] == Edge::Unread;
-                runs.extend(self.run(run, (end, ender.map(|it| it.reading)), may_be_longer));
+                let may_be_listed = self.monitor.terms.since.is_some() && run.iter().any(|it| it.passed == Some(true));
+                runs.extend(self.run(
+                    run,
+                    (end, ender.map(|it| it.reading)),
+                    may_be_longer || with_short && may_be_listed,
+                ));
             }
         }
         runs.extend(is_hidden_after.then(|| beyond(range.end - 1, RunEnd::After(range.end - 1))));
@@ -302,14 +297,14 @@ impl<'a> Reader<'a> {
     fn relabel_that_cuts(&self, last: Time, end: RunEnd) -> Option<Time> {
         let may_be_cut = matches!(end, RunEnd::Open | RunEnd::Cut(_)) && self.has_ever_had_a_period();
         let at = may_be_cut.then(|| self.series.relabelled_at(self.track.sensor))??;
-        (last..=self.last).contains(&at).then_some(at)
+        (last <= at).then_some(at)
     }
 
     fn run(
         &self,
         points: &[&Point],
         (end, ender): (RunEnd, Option<Numbered>),
-        may_be_longer: bool,
+        is_told_if_short: bool,
     ) -> Option<ExcursionEvent> {
         let (terms, now) = (self.monitor.terms, self.series.logged_by);
         let counts_ender = matches!(end, RunEnd::At(_)) && self.monitor.has_period(self.track.sensor, now, now);
@@ -341,7 +336,7 @@ impl<'a> Reader<'a> {
         } else if may_have_stood() {
             Proof::IfListed
         } else {
-            may_be_longer.then_some(Proof::IfLonger)?
+            is_told_if_short.then_some(Proof::IfLonger)?
         };
         Some(ExcursionEvent {
             sensor: readings().map(|it| it.sensor).max()?,

@@ -454,8 +454,8 @@ fn a_recheck_finds_the_runs_that_release_0_5_had_listed_as_one() {
 }
 
 #[test]
-fn late_readings_correct_an_excursion_whose_for_has_been_edited_by_the_for_that_it_had() {
-    for (held_for, end, listed) in [(60, 65, vec![]), (20, 65, vec![]), (60, 95, vec![(58, Some(95), false)])] {
+fn late_readings_correct_an_excursion_whose_for_has_been_edited_and_withdraw_it_unless_that_was_raised() {
+    for (held_for, listed) in [(60, vec![(58, Some(65), false)]), (20, vec![])] {
         let mut network = Network::new("value > 8", 30, "1s");
         network.send(&[(0, 4), (600, 4)], false);
         network.send(&batch(58..60, |_| 9), false);
@@ -464,7 +464,7 @@ fn late_readings_correct_an_excursion_whose_for_has_been_edited_by_the_for_that_
         let change = Change::PutRule { name: "r".into(), text };
         network.state.apply(Command::Admin { who: String::new(), time: network.now, change });
         network.send(&[], true);
-        network.send(&batch(60..100, |at| if at < end { 9 } else { 4 }), true);
+        network.send(&batch(60..100, |at| if at < 65 { 9 } else { 4 }), true);
         assert_eq!(network.listed(), listed);
     }
 }

@@ -20,7 +20,7 @@ impl State {
         stays.any(|stay| cursor.pending > 0 || stay.left.as_ref().is_some_and(|left| left.version > cursor.released))
     }
 
-    /// Those of a report's events that are belated, and those that are not, or may also correct what is listed. The marks are in neither.
+    /// Those of a report's events that are belated, and the others. The marks are in neither.
     pub(super) fn part_belated(
         &self,
         report: Report,
@@ -35,9 +35,7 @@ impl State {
                 && terms.is_some_and(|it| report.before.is_past_end_of(it))
         };
         let events = events.iter().copied().filter(|it| !matches!(it.stage, Stage::Belated | Stage::History));
-        let is_belated = |event: &ExcursionEvent| is_marked(event) || was_so(event);
-        let is_taken = |event: &ExcursionEvent| !is_belated(event) || self.end_corrected_by(report, event).is_some();
-        (events.clone().filter(is_belated).collect(), events.filter(is_taken).collect())
+        events.partition(|event| is_marked(event) || was_so(event))
     }
 
     /// Call once the rules that are in force have had their events.

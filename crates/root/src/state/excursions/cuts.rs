@@ -13,22 +13,17 @@ impl State {
         report @ Report { depot, before, relabels }: Report,
         events: &[ExcursionEvent],
     ) {
-        let cut_at = |id| Some((id, self.cut_by_earlier_retirement(id, before, relabels)?));
+        let cut_at = |id| {
+            Some((
+                id,
+                self.or_by_rule(id, self.retirement_under_new_rule(self.under_last_number(id, relabels), before)?),
+            ))
+        };
         for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
             self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
         }
         self.cut_outlasting(report, events);
         self.cut_overtaken(depot, relabels);
-    }
-
-    /// Where a new rule's run ends, if an earlier report has shown its sensor's retirement.
-    pub(in crate::state) fn cut_by_earlier_retirement(
-        &self,
-        id: ExcursionId,
-        before: Cursor,
-        relabels: &Relabels,
-    ) -> Option<Time> {
-        Some(self.or_by_rule(id, self.retirement_under_new_rule(self.under_last_number(id, relabels), before)?))
     }
 
     /// A change of fleet cuts a run when some disk hears of it. Another disk may have read on before then, and its readings begin this run.

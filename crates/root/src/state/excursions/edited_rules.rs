@@ -1,6 +1,6 @@
 //! Late readings of a run that ended, and was listed, before its rule was edited.
 //!
-//! The old rule [corrects its own](super::ended_rules). What the new one finds is the listed run if both rules have one condition, or if it has the same start and end.
+//! Only the new rule sees them. What it finds is the listed run if both rules have one condition, or if it has the same start and end.
 //! Anything else may be another breach, which must page, so it is listed by itself.
 
 use tiertrack_protocol::signing::hash_of;
@@ -17,18 +17,16 @@ fn condition_of(rule: &ExcursionRule) -> u64 {
 
 impl ExcursionRecord {
     /// Call at each change of rules, while the catalog still has the one that was replaced. A rule that has its runs takes over its digest,
-    /// however either is worded. So does one that comes back while the old one still corrects its excursions, as none did under release 0.6.0.
-    pub(super) fn note_conditions(&mut self, catalog: &Catalog, [is_as_release_0_5, is_as_release_0_6]: [bool; 2]) {
+    /// however either is worded. One that comes back after a time does not, since nothing corrected its excursions meanwhile.
+    pub(super) fn note_conditions(&mut self, catalog: &Catalog, is_as_release_0_5: bool) {
         self.conditions.retain(|id, _| self.rules.contains_key(id) || catalog.rules.get(*id).is_some());
         self.lengths.retain(|id, _| self.conditions.contains_key(id));
         for (id, rule) in catalog.rules.all() {
             self.lengths.insert(id, rule.terms.held_for);
             if !self.conditions.contains_key(&id) {
-                let is_current = |it: &ExcursionRule| {
-                    is_as_release_0_5 || !is_as_release_0_6 || it.terms.ended == Some(rule.terms.born)
-                };
+                let is_replaced = |it: &ExcursionRule| is_as_release_0_5 || it.terms.ended == Some(rule.terms.born);
                 let alike = catalog.rules.all().filter(|it| it.1.name == rule.name && it.1.has_the_runs_of(rule));
-                let digest = alike.filter(|it| is_current(it.1)).find_map(|it| self.conditions.get(&it.0).copied());
+                let digest = alike.filter(|it| is_replaced(it.1)).find_map(|it| self.conditions.get(&it.0).copied());
                 let own = || condition_of(rule) ^ if is_as_release_0_5 { 0 } else { id.into() };
                 self.conditions.insert(id, digest.unwrap_or_else(own));
             }

@@ -10,8 +10,9 @@ use crate::state::overlaps::Repeat;
 
 impl State {
     /// What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
-    pub(super) fn is_due(&self, report @ Report { depot, before, relabels }: Report, event: &ExcursionEvent) -> bool {
+    pub(super) fn is_due(&self, Report { depot, before, relabels }: Report, event: &ExcursionEvent) -> bool {
         let Some(rule) = self.catalog.rules.get(event.rule) else { return false };
+        let was_over = before.is_past_end_of(rule.terms) || self.timed_ends.is_past(depot, event);
         let (entry, at) = (&self.catalog.depots[depot as usize], event.at);
         let last =
             self.under_last_number(ExcursionId { start: at, depot, sensor: event.sensor, rule: event.rule }, relabels);
@@ -20,7 +21,7 @@ impl State {
         let is_news = at > before.time || before.debt.runs(rule.terms.born).any(|it| (it.0 + 1..=it.1).contains(&at));
         let is_looked_back_to = self.retirement_under_new_rule(last, before) >= Some(at);
         let is_retired = entry.sensors[usize::from(last.sensor)].is_retired_by(before.fleet);
-        !self.is_past_its_rule(report, event) && (is_news || !has_ended && (!is_retired || is_looked_back_to))
+        !was_over && (is_news || !has_ended && (!is_retired || is_looked_back_to))
     }
 
     /// For a run that has its sensor's newest reading at the log time `at`. It is cut if the sensor has been retired.

@@ -6,7 +6,7 @@
 
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::STALE_AFTER;
-use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Millis, RunEnd, Spells, Stage, Time, lasted_to};
+use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Millis, RuleId, RunEnd, Spells, Stage, Time, lasted_to};
 
 use super::merging::Run;
 use super::{ExcursionId, Report};
@@ -23,7 +23,7 @@ impl State {
         // Its rule may just have moved the start of an excursion that an earlier version listed.
         let alike = if from == to && !self.is_as_release_0_4 { self.rules_like(rule) } else { Vec::new() };
         let earlier = Vec::from_iter(
-            self.unfollowed_versions(rule, report).filter_map(|it| Some((it, stage.for_earlier_versions()?))),
+            self.ended_versions(rule, report).filter_map(|it| Some((it, stage.for_earlier_versions()?))),
         );
         let is_of_unit = |no| self.is_as_release_0_4 || self.catalog.are_of_one_unit(rule, depot, [sensor, no]);
         let record = &mut *self.excursions;
@@ -78,7 +78,7 @@ impl State {
             extremes: Extremes::default(),
             broke_at,
         };
-        let versions = self.unfollowed_versions(rule, report).chain([rule]);
+        let versions = self.ended_versions(rule, report).chain([rule]);
         let listed =
             versions.flat_map(|rule| record.overlapping(under(rule), times.end)).map(|id| record.place_of(id).0.start);
         let open = numbers.iter().filter_map(|&no| record.repeats.get(&(depot, no, rule)));
@@ -87,6 +87,13 @@ impl State {
         for stage in spells.bearing_on(listed.chain(unlisted)) {
             self.take_explanation(report, ExcursionEvent { stage, ..heading }, ended);
         }
+    }
+
+    /// The earlier versions of a rule that have listed something, and that a report's depot no longer follows.
+    fn ended_versions(&self, rule: RuleId, Report { before, .. }: Report) -> impl Iterator<Item = RuleId> {
+        let name = self.catalog.rules.get(rule).filter(|_| !self.is_as_release_0_4).map(|it| &it.name);
+        let versions = self.excursions.rules.range(..rule).filter(move |it| Some(&it.1.name) == name).map(|it| *it.0);
+        versions.filter(move |&id| self.catalog.rules.get(id).is_none_or(|it| before.is_past_end_of(it.terms)))
     }
 
     pub(super) fn take_upload(

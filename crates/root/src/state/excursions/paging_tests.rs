@@ -410,8 +410,6 @@ fn a_run_that_a_relabel_cut_stays_its_first_owners_once_its_rule_has_gone() {
     put(&mut state, 1);
     report(&mut state, 0, 20, &[ExcursionEvent { rule: 1, ..event(15, Stage::Confirmed(at(10))) }]);
     change(&mut state, 30, Change::ApplyFleet(fleet("vaccines").into()));
-    // An ended rule is kept for 90 days, to correct what it has listed.
-    state.ticked_at = Some(at(100 * 86_400));
     [40, 50, 60].into_iter().for_each(|second| put(&mut state, second));
     let (all, (id, _)) = (state.excursions_with_owners(), state.excursions.newest_first(None, false).next().unwrap());
     let sees = |kind: &str| all.parts(&Selector::from_iter([("kind", kind)]))(id).map(|it| it.is_whole);
@@ -524,7 +522,7 @@ fn readings_that_refute_an_explanation_page_though_its_rule_has_been_edited() {
         report(&mut state, 0, 70, &stages.map(|it| ExcursionEvent { rule: 1, ..event(65, it) }));
         edit(&mut state, 80, when, held_for);
         let upload = Stage::Explained { from: at(30), to: at(70), until: at(until) };
-        report(&mut state, 0, 100, &[1, 2].map(|rule| ExcursionEvent { rule, ..event(100, upload) }));
+        report(&mut state, 0, 100, &[ExcursionEvent { rule: 2, ..event(100, upload) }]);
         assert_eq!(state.pages().owed(at(100)).count(), pages, "{when} for {held_for}, until {until}");
     }
 }

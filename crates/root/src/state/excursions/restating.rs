@@ -55,8 +55,7 @@ impl ExcursionRecord {
 impl State {
     pub(super) fn take_restatement(&mut self, report: Report, mut told: Restatement, ended: &mut EndedRepeats) {
         let (heading, depot) = (told.heading, report.depot);
-        let rule_end = self.end_corrected_by(report, &heading);
-        if rule_end.is_none() && !self.is_due(report, &heading) {
+        if !self.is_due(report, &heading) {
             return;
         }
         let id = ExcursionId { start: told.range.start, depot, sensor: heading.sensor, rule: heading.rule };
@@ -66,16 +65,7 @@ impl State {
         }
         let run =
             Run { id, numbers, end: RunEnd::Open, extremes: Default::default(), broke_at: self.cursor(depot).broke_at };
-        let versions = match rule_end {
-            Some((ended_at, held_for)) => {
-                told.past_its_rule(ended_at, held_for);
-                vec![(heading.rule, Standing::Listed)]
-            }
-            None => self.versions_to_correct(heading.rule, heading.at),
-        };
-        self.doubt_uncorrected(report, run, told.range.end);
-        let (ids, mut candidates): (Vec<_>, Vec<_>) =
-            self.take_candidates(run, (&told, &versions), ended).into_iter().unzip();
+        let (ids, mut candidates): (Vec<_>, Vec<_>) = self.take_candidates(run, &told, ended).into_iter().unzip();
         let listed = || ids.iter().filter_map(|&id| Some((id, self.excursions.get(id)?)));
         let last_told = listed().map(|(id, it)| it.last_told.unwrap_or(id.sensor)).max();
         let waiting = BTreeSet::from_iter(listed().filter(|it| it.1.is_waiting()).map(|it| it.0));
@@ -98,7 +88,7 @@ impl State {
         for Placed { sensor, extent, thin_by, holder, was_listed } in placed {
             let id = holder.map_or(ExcursionId { start: extent.start, sensor, ..id }, |place| ids[place]);
             if holder.is_none_or(|place| candidates[place].standing == Standing::Unlisted) {
-                let may_change = holder.is_some() || rule_end.is_none() && self.is_shared_at(heading.rule, heading.at);
+                let may_change = holder.is_some() || self.is_shared_at(heading.rule, heading.at);
                 self.list_restated(id, extent, may_change, ended);
             }
             let longest = self.catalog.rules.get(heading.rule).map_or(0, |it| it.terms.held_for.min(LONGEST_WAIT));
@@ -124,10 +114,11 @@ impl State {
     fn take_candidates(
         &mut self,
         run: Run,
-        (told, versions): (&Restatement, &[(RuleId, Standing)]),
+        told: &Restatement,
         ended: &mut EndedRepeats,
     ) -> Vec<(ExcursionId, Candidate)> {
-        let ExcursionId { depot, rule, .. } = run.id;
+        let (ExcursionId { depot, rule, .. }, versions) =
+            (run.id, self.versions_to_correct(run.id.rule, told.heading.at));
         let (near, under) = (self.bearing_on(&told.range), |rule| Run { id: ExcursionId { rule, ..run.id }, ..run });
         let open = Vec::from_iter(run.numbers.iter().filter_map(|&sensor| {
             let repeat = self.excursions.repeats.get(&(depot, sensor, rule))?;
@@ -144,7 +135,7 @@ impl State {
         let over = ended.take_near(rule, run.numbers, near.clone(), |_| true);
         let unlisted = open_by(near.end).chain(over.iter().map(of_ended));
         let mut all = Vec::from_iter(unlisted.map(|(id, extent)| (id, extent, Standing::Unlisted)));
-        for &(version, standing) in versions {
+        for &(version, standing) in &versions {
             let listed =
                 record.anchored_in(under(version), reach.clone()).map(|(id, it)| (id, it.extent(id), standing));
             let is_over = |it: Extent| it.end.is_some() && !it.is_cut && it.withdrawn.is_none();
@@ -162,7 +153,7 @@ impl State {
         if self.is_as_release_0_6() { Time::MIN..Time::MAX } else { range.start..range.end.saturating_add(1) }
     }
 
-    /// A rule, and its versions that differ only in their `for` and had ended by a log time. A run that those have is not listed again.
+    /// A rule, and its versions that differ only in their `for` and had ended by a log time.
     fn versions_to_correct(&self, rule: RuleId, at: Time) -> Vec<(RuleId, Standing)> {
         let has_ended =
             |&id: &RuleId| self.catalog.rules.get(id).is_none_or(|it| it.ended_at.is_some_and(|end| end < at));
