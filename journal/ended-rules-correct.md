@@ -23,7 +23,7 @@ spells shorten old explanations, and corrected nothing if the condition differed
 
 ## How it works
 
-- [The roots keep](../crates/root/src/state/excursions/ended_rules.rs) an ended version in the layouts of the depots where it has excursions: for 90 days, and the last 100. Both figures are guesses. The oldest go first, so no change is refused.
+- The roots keep an ended version in the layouts of the depots where it has excursions: for 90 days, and the last 100. Both figures are guesses. The oldest go first, so no change is refused.
 - A depot reports its restatements, and its spells from before its end. A reading after that end cuts the run, so no later value gets into an old excursion. The end is where the log heard of it, since a layout has no place for the roots' time.
 - The roots take a run only if it overlaps one that is listed. We first meant to lower each proof to `IfListed`, but a thin part of a split would then page at once.
 - Corrections go before the new version's events of the same log time. That then finds its run listed already. The other way round, it would trim the old excursion first, and the old version's short parts would overlap nothing.

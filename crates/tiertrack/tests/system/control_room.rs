@@ -146,6 +146,9 @@ fn every_route_demands_its_role() {
             assert_eq!((refusal(call(&stranger)), refusal(call(&sender))), (401, 403), "{method} {path}");
             if method == "get" && FOR_VIEWERS.contains(&path.split('/').nth(3).unwrap()) {
                 call(&viewer).and(call(&responder)).unwrap();
+            } else if ["/api/v1/limits", "/api/v1/unarchived"].contains(&&**path) {
+                // These only read, and the body that is sent asks nothing.
+                assert_eq!((refusal(call(&viewer)), refusal(call(&responder))), (400, 400), "{method} {path}");
             } else {
                 assert_eq!(refusal(call(&viewer)), 403, "{method} {path}");
                 // The body that is sent has no note.

@@ -137,11 +137,24 @@ fn no_route_of_a_root_or_a_depot_shows_anything_of_another_customer() {
     #[rustfmt::skip]
     let (at_both, at_root) = (
         ["get excursions", "get excursions/counts", "post excursions/acknowledge", "post excursions/{id}/acknowledge", "get history", "get latest", "get sensors", "get whoami"],
-        ["get alarms", "get answers", "get answers/stream", "get maintenance", "post maintenance", "delete maintenance/{id}", "get queries", "get sources", "get trend", "get units"],
+        ["get alarms", "get answers", "get answers/stream", "get maintenance", "post maintenance", "delete maintenance/{id}", "get queries", "get sources", "get trend", "get units", "post limits", "post unarchived"],
     );
     let and = |more: &[&str]| BTreeSet::from_iter(at_both.iter().chain(more).map(|it| it.to_string()));
     assert_eq!(walk(&network, "r1", &token), and(&at_root));
     assert_eq!(walk(&network, "d1", &token), and(&["get /ping", "get uplink"]));
+    let acme = Client::new(&network.node("r1").http, &token);
+    let everything = json!({"from": 0, "to": now(), "sensors": ["own", "zeta-near", "zeta-far"], "depots": ["d1", "zeta-depot"], "changed_after": 0});
+    let unarchived = eventually("a sure answer", || acme.post("/api/v1/unarchived", &everything).ok());
+    assert_no_leak("what is not archived", &unarchived.to_string());
+    let limits = |sensor: &str, customer: &str| {
+        let asked = json!({"sensor": sensor, "labels": {"customer": customer}, "from": 0, "to": now()});
+        eventually("a sure answer", || match acme.post("/api/v1/limits", &asked) {
+            Err(tiertrack::client::Error::Refused { status: 503, .. }) => None,
+            outcome => Some(outcome),
+        })
+    };
+    assert_no_leak("its own limits", &limits("own", "acme").unwrap().to_string());
+    assert_eq!([("zeta-near", "acme"), ("own", "zeta")].map(|it| refusal(limits(it.0, it.1))), [404; 2]);
     assert_eq!(ask(&network, "r1", &token, "get", "/metrics", &[]).0, 403);
     assert_eq!(ask(&network, "zeta-depot", &token, "get", "/api/v1/uplink", &[]).0, 403);
 }
